@@ -53,7 +53,7 @@ type receiver struct {
 }
 
 func newReceiver(l *Lane, s func() secret) *receiver {
-	return &receiver{lane: l, key: newKey(l.tunnel.plane.cfg.Cipher, s, l.number != 0)}
+	return &receiver{lane: l, key: l.newKey(s)}
 }
 
 // seq returns a datagram's place in its receiver's sequence.

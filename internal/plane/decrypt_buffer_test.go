@@ -12,7 +12,7 @@ import (
 
 // GRO can put datagrams of any kind in one GSO batch.
 func TestPackedBodiesSurviveTheRestOfTheirBatch(t *testing.T) {
-	k, iv := newKey(config.CipherAES, func() secret { return secret{} }, true), new(nonce)[:]
+	k, iv := newKey(config.CipherAES, func() secret { return secret{} }, true, nil), new(nonce)[:]
 	kinds := []wire.PayloadType{wire.PayloadHead, wire.PayloadSlice, wire.PayloadSlice, wire.PayloadBare}
 	rapid.Check(t, func(t *rapid.T) {
 		var p decryptBuffer

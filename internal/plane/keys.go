@@ -31,7 +31,7 @@ func derive(from []byte, label string) secret {
 // laneRoot returns the secret from which a direction's lane keys are derived: Noise's REKEY of Nebula's key, so
 // that this serves only the cipher. No message ever takes that nonce.
 func laneRoot(c config.Cipher, s secret) []byte {
-	k := newKey(c, func() secret { return s }, false)
+	k := newKey(c, func() secret { return s }, false, nil)
 	return k.Seal(nil, new(nonce).of(&k, math.MaxUint64), make([]byte, len(s)), nil)[:len(s)]
 }
 
@@ -54,15 +54,20 @@ type key struct {
 }
 
 // newKey calls source when the key is used, on any thread, and perhaps again later.
-func newKey(c config.Cipher, source func() secret, bulk bool) key {
+func newKey(c config.Cipher, source func() secret, bulk bool, list *expandedKeys) key {
 	chacha := c == config.CipherChaChaPoly
-	return key{littleEndian: chacha, lazyCipher: &lazyCipher{expand: func() cipher.AEAD {
+	return key{littleEndian: chacha, lazyCipher: &lazyCipher{list: list, patience: firstIdleSweeps, expand: func() cipher.AEAD {
 		s := source()
 		if chacha {
 			return must(chacha20poly1305.New(s[:]))
 		}
 		return gcm.New(&s, bulk)
 	}}}
+}
+
+func (l *Lane) newKey(source func() secret) key {
+	p := l.tunnel.plane
+	return newKey(p.cfg.Cipher, source, l.number != 0, &p.keys)
 }
 
 // batchFrom is the least number of bytes for which a call to the cipher library pays.
@@ -73,7 +78,7 @@ func (k *key) batcher(bytes int) gcm.Batcher {
 	if bytes < batchFrom {
 		return nil
 	}
-	return gcm.BatcherOf(k.keep())
+	return gcm.BatcherOf(k.get())
 }
 
 // nonce is scratch space, kept by each thread so that it is not allocated per packet.

@@ -295,7 +295,7 @@ func (l *Lane) receiverOf(leg uint16) *receiver {
 // once it has opened a datagram.
 func (l *Lane) candidate(leg uint16) *receiver {
 	r := newReceiver(l, legSecret(&l.recv, leg))
-	r.leg = leg
+	r.leg, r.key.list = leg, nil // or each forged datagram would leave a key behind
 	return r
 }
 
@@ -313,6 +313,9 @@ func (l *Lane) adopt(r *receiver, now mono.Time) *receiver {
 	var hold time.Duration
 	if len(legs) > 0 {
 		hold = time.Duration(legs[len(legs)-1].hold.Load())
+	}
+	if r.key.list = &l.tunnel.plane.keys; r.key.aead.Load() != nil {
+		r.key.list.add(r.key.lazyCipher)
 	}
 	r.sequence.Start(0, hold, now)
 	l.rxECN.latest.Store(uint32(wire.ECNIntact))

@@ -2,54 +2,76 @@ package plane
 
 import (
 	"crypto/cipher"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"weak"
 )
 
-// lazyCipher derives and expands its key at the first use, which takes about a microsecond. Until the key carries
-// bulk, the garbage collector may take the result back. An expanded AES key has 768 bytes, and a tunnel has six keys,
-// of which a light peer uses two. An upgrade then also has none to make while traffic waits.
+// A key is let go after so many Sweeps with no use. Most serve only to set a tunnel up. One that has been
+// needed again is kept for longer than the 10 s between a host's updates to its lighthouse.
+const firstIdleSweeps, laterIdleSweeps = 1, 8
+
+// lazyCipher derives and expands its key when it is used, which takes about 2 µs, and lets the result go when it is not.
+// An expanded AES key has 768 bytes, and a tunnel has six keys, of which a light peer uses two.
+// An upgrade then also has none to make while traffic waits.
 type lazyCipher struct {
 	expand func() cipher.AEAD
-	kept   atomic.Pointer[cipher.AEAD]
-
-	mu     sync.Mutex
-	cached weak.Pointer[cipher.AEAD]
+	// list is nil for a cipher that is soon thrown away.
+	list *expandedKeys
+	aead atomic.Pointer[cipher.AEAD]
+	// idle counts the Sweeps since the last use.
+	idle atomic.Int32
+	// patience belongs to the list.
+	patience int32
 }
 
-func (c *lazyCipher) get() *cipher.AEAD {
-	if aead := c.kept.Load(); aead != nil {
-		return aead
+func (c *lazyCipher) get() cipher.AEAD {
+	if c.idle.Load() != 0 {
+		c.idle.Store(0)
 	}
-	return c.getCached()
-}
-
-func (c *lazyCipher) getCached() *cipher.AEAD {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	aead := c.cached.Value()
+	aead := c.aead.Load()
 	if aead == nil {
-		aead = new(c.expand())
-		c.cached = weak.Make(aead)
+		if aead = new(c.expand()); c.aead.CompareAndSwap(nil, aead) && c.list != nil {
+			c.list.add(c)
+		}
 	}
-	return aead
-}
-
-// keep returns the cipher, which from now on is reached with no lock.
-func (c *lazyCipher) keep() cipher.AEAD {
-	if c.kept.Load() == nil {
-		c.kept.Store(c.getCached())
-	}
-	return *c.kept.Load()
+	return *aead
 }
 
 // Seal is that of cipher.AEAD.
 func (c *lazyCipher) Seal(dst, nonce, plain, header []byte) []byte {
-	return (*c.get()).Seal(dst, nonce, plain, header)
+	return c.get().Seal(dst, nonce, plain, header)
 }
 
 // Open is that of cipher.AEAD.
 func (c *lazyCipher) Open(dst, nonce, sealed, header []byte) ([]byte, error) {
-	return (*c.get()).Open(dst, nonce, sealed, header)
+	return c.get().Open(dst, nonce, sealed, header)
+}
+
+// expandedKeys lists the ciphers that have something to let go, so that an idle host's Sweep visits none.
+type expandedKeys struct {
+	mu      sync.Mutex
+	ciphers []*lazyCipher
+}
+
+func (e *expandedKeys) add(ciphers ...*lazyCipher) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.ciphers = append(e.ciphers, ciphers...)
+}
+
+// sweep works without the lock, which a thread of the data path may want.
+func (e *expandedKeys) sweep() {
+	e.mu.Lock()
+	all := e.ciphers
+	e.ciphers = nil
+	e.mu.Unlock()
+	e.add(slices.DeleteFunc(all, func(c *lazyCipher) bool {
+		unused := c.idle.Add(1) > c.patience
+		if unused {
+			c.patience = laterIdleSweeps
+			c.aead.Store(nil)
+		}
+		return unused
+	})...)
 }

@@ -178,7 +178,7 @@ func (in *Inbound) openBatch() {
 		return
 	}
 	first := len(in.opened) - len(in.ops)
-	gcm.BatcherOf(in.opened[first].rx.key.keep()).OpenAll(in.ops)
+	gcm.BatcherOf(in.opened[first].rx.key.get()).OpenAll(in.ops)
 	for i, op := range slices.Backward(in.ops) {
 		if !op.Authentic() {
 			in.plane.drop(DropBadTag, 1)

@@ -107,6 +107,7 @@ type Plane struct {
 	relays   indexTable[Relay]
 	peers    directory
 	epochs   epochs
+	keys     expandedKeys
 	added    uint64 // counts tunnels
 	spread   uint32 // counts lane indexes, to share them over the receivers
 
@@ -155,6 +156,7 @@ func (p *Plane) Sweep(now mono.Time) {
 	p.guard.Sweep(now)
 	p.frameGuard.Sweep(now)
 	p.early.sweep()
+	p.keys.sweep()
 	for _, q := range append(p.allChannels(), p.allIngresses()...) {
 		q.sweep(now)
 	}

@@ -37,7 +37,7 @@ type sender struct {
 }
 
 func newSender(l *Lane, s func() secret, first, limit uint64) *sender {
-	snd := &sender{lane: l, key: newKey(l.tunnel.plane.cfg.Cipher, s, l.number != 0), limit: limit}
+	snd := &sender{lane: l, key: l.newKey(s), limit: limit}
 	snd.line.Start(first)
 	snd.next.Store(first)
 	snd.drain.Store(uint32(wire.WaitFor(usualDrain)))
