@@ -6,6 +6,7 @@ import (
 	"context"
 	crand "crypto/rand"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -155,6 +156,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 		group.Go(func() error { p.control.work(ctx); return nil })
 	}
 	group.Go(func() error {
+		var bursts burstWatch
 		for tick := time.Tick(sweepPeriod); ; {
 			select {
 			case <-tick:
@@ -163,6 +165,9 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 				p.dns.Sweep(mono.Now())
 				p.tables.Check(mono.Now())
 				p.edge.ports.DiscardPunches()
+				if bursts.ended(readRuntime("/gc/heap/allocs:bytes")) {
+					go debug.FreeOSMemory() // which an upgrade must not wait for
+				}
 			case <-ctx.Done():
 				return nil
 			}

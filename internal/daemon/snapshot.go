@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
-	runtimemetrics "runtime/metrics"
 	"slices"
 	"time"
 
@@ -98,9 +97,7 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 		s.Overflows = append(s.Overflows, api.Overflow{Table: t.Table.String(), Count: t.Overflows, Full: t.Full, Effect: t.Table.Effect()})
 	}
 
-	heap := []runtimemetrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
-	runtimemetrics.Read(heap) // unlike ReadMemStats, this does not stop the data path
-	s.Process = api.Process{PID: os.Getpid(), Goroutines: runtime.NumGoroutine(), HeapBytes: heap[0].Value.Uint64()}
+	s.Process = api.Process{PID: os.Getpid(), Goroutines: runtime.NumGoroutine(), HeapBytes: readRuntime("/memory/classes/heap/objects:bytes")}
 	// Without /proc these figures stay 0, which is no reason to withhold the rest.
 	if self, err := procfs.Self(); err == nil {
 		s.Process.Descriptors, _ = self.FileDescriptorsLen()
