@@ -45,7 +45,7 @@ func (ps *Set) Closed() bool {
 		return false
 	}
 	for place := range pr.reach {
-		if p := ps.known[ps.drawn(ps.poolRoute(place))]; p != nil && p.Answered == 0 && p.Losing() {
+		if p := ps.known.find(ps.drawn(ps.poolRoute(place))); p != nil && p.Answered == 0 && p.Losing() {
 			closed++
 		}
 	}

@@ -77,7 +77,7 @@ func (ps *Set) opened(now mono.Time) (all, fromListen int) {
 	all = 1
 	for _, l := range ps.Pairs[0].learnt {
 		heard := l.shown
-		if p := ps.known[ps.drawn(l.route)]; p != nil {
+		if p := ps.known.find(ps.drawn(l.route)); p != nil {
 			heard = max(heard, p.Answered)
 		}
 		if l.route.SameEnds(ps.Primary) || ps.losing(l.route) || now.Sub(heard) > TrustedLife {

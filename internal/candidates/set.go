@@ -1,7 +1,6 @@
 package candidates
 
 import (
-	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -58,25 +57,25 @@ type Set struct {
 	// ByHops says that new paths are held to next hops, as the kernel's choice of one may be dead. ByBackups admits the hops that are backups.
 	ByHops, ByBackups bool
 
-	known map[underlay.Path]*path.Path
+	known knownPaths
 }
 
 // New returns a Set with only a primary path. allow says whether the peer may be sent to at an address.
 func New(h *Host, primary underlay.Path, allow func(netip.Addr) bool) *Set {
-	ps := &Set{host: h, known: map[underlay.Path]*path.Path{}, Allow: allow}
+	ps := &Set{host: h, Allow: allow}
 	ps.SetPrimary(primary)
 	return ps
 }
 
 // Get returns the one Path of a route. A new one starts from a guess at its round trip.
 func (ps *Set) Get(route underlay.Path, guess *path.RTT) *path.Path {
-	p := ps.known[route]
+	p := ps.known.find(route)
 	if p == nil {
 		if len(ps.known) >= maxKnownPaths {
 			ps.Prune()
 		}
 		p = &path.Path{Route: route, RTT: guess.Guess()}
-		ps.known[route] = p
+		ps.known.add(p)
 	}
 	return p
 }
@@ -86,8 +85,8 @@ func (ps *Set) Prune() { ps.Forget(func(*path.Path) bool { return true }) }
 
 // Forget is prune for the paths that useless picks.
 func (ps *Set) Forget(useless func(*path.Path) bool) {
-	maps.DeleteFunc(ps.known, func(_ underlay.Path, p *path.Path) bool { return !p.InUse && useless(p) })
-	ps.known = maps.Collect(maps.All(ps.known)) // which gives back the room
+	kept := slices.DeleteFunc(ps.known, func(p knownPath) bool { return !p.InUse && useless(p.Path) })
+	ps.known = slices.Clone(kept) // which gives back the room
 }
 
 // PairOf returns nil for a route whose addresses are no longer a pair.
@@ -386,7 +385,7 @@ func (ps *Set) Draw(pairs []*Pair, n int, limit Limit, guess *path.RTT, tried []
 		return ok
 	}
 	spent := func(route underlay.Path) bool {
-		return ps.losing(route) || slices.Contains(tried, ps.known[ps.drawn(route)])
+		return ps.losing(route) || slices.Contains(tried, ps.known.find(ps.drawn(route)))
 	}
 	first := ps.turn
 	for i := range pairs {
@@ -413,7 +412,7 @@ func (ps *Set) Draw(pairs []*Pair, n int, limit Limit, guess *path.RTT, tried []
 }
 
 func (ps *Set) losing(route underlay.Path) bool {
-	p := ps.known[ps.drawn(route)]
+	p := ps.known.find(ps.drawn(route))
 	return p != nil && p.Losing()
 }
 

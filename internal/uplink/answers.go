@@ -130,7 +130,7 @@ func inTurn[T any](list []T, limit, turn int) []T {
 	return some
 }
 
-func remember[V any](known map[Query]V, key Query, ask func() V) V {
+func remember[K comparable, V any](known map[K]V, key K, ask func() V) V {
 	value, ok := known[key]
 	if !ok {
 		if len(known) >= maxRemembered {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"reflect"
 	"slices"
 )
 
@@ -41,7 +42,18 @@ func forbidden(format string, args ...any) egress {
 }
 
 func (s *Set) egress(source netip.Addr, to netip.AddrPort) egress {
-	return remember(s.egresses, Query{To: to, Source: source}, func() egress { return s.findEgress(source, to) })
+	return *remember(s.egresses, ends{source, to}, func() *egress {
+		// Most of a server's peers have the same.
+		if e := s.findEgress(source, to); !reflect.DeepEqual(&e, s.lastEgress) {
+			s.lastEgress = &e
+		}
+		return s.lastEgress
+	})
+}
+
+type ends struct {
+	source netip.Addr
+	to     netip.AddrPort
 }
 
 func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {

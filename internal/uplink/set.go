@@ -29,7 +29,8 @@ type Set struct {
 	// several says that more than one interface has an address, and unnumbered that some card or veth has none.
 	several, unnumbered bool
 	routes              map[Query]*group
-	egresses            map[Query]egress
+	egresses            map[ends]*egress
+	lastEgress          *egress
 	otherPorts          map[Query]netip.AddrPort
 	answers             answers
 }
@@ -38,7 +39,7 @@ type Set struct {
 func New(interfaces []Interface, router Router, cfg *config.Config, host netip.Addr) *Set {
 	s := &Set{
 		links: judge(interfaces, cfg, host), preferred: cfg.PreferredRanges, router: router, rules: router.Rules(), host: host.WithZone(""),
-		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, routes: map[Query]*group{}, egresses: map[Query]egress{}, otherPorts: map[Query]netip.AddrPort{},
+		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, routes: map[Query]*group{}, egresses: map[ends]*egress{}, otherPorts: map[Query]netip.AddrPort{},
 		answers: answers{latest: map[groupKey]*group{}},
 	}
 	addressed := 0
