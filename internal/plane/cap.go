@@ -12,6 +12,7 @@ import (
 	"laneway/internal/offload"
 	"laneway/internal/packet"
 	"laneway/internal/shape"
+	"laneway/internal/wire"
 )
 
 // Packets wait for a rate cap before they have a lane or a sequence number, so flows can pass each other, and no path
@@ -33,12 +34,17 @@ type capped struct {
 	queue     *Ingress
 	relay     *cappedFrames
 	channel   uint8
+	// stale is when a frame of data is no longer worth its share of the rate.
+	stale mono.Time
 }
+
+// frameLife bounds the wait of relayed data. A pair's handshakes and probes must not pass it, so a sender that ignores losses would hold them up for as long.
+const frameLife = 400 * time.Millisecond
 
 // cappedFrames is one direction of a relayed pair. An entry shares it with the one that it replaces, so that its frames do not pass that one's.
 type cappedFrames struct {
-	mu      sync.Mutex // guards backlog
-	backlog *backlog
+	mu       sync.Mutex // guards backlogs
+	backlogs []*backlog // by channel
 	// via is the entry that frames now take. Those that wait take it too, as their own may be slower, or gone.
 	via atomic.Pointer[Relay]
 }
@@ -185,12 +191,17 @@ func (p *Plane) holdsFrames(all caps, r *Relay, channel uint8, frames [][]byte, 
 	defer q.mu.Unlock()
 	q.via.Store(r)
 	c := capOn(all, r.hop.route())
-	if !shape.Join(&q.backlog, c, now) {
+	q.backlogs = append(q.backlogs, make([]*backlog, max(0, int(channel)+1-len(q.backlogs)))...)
+	if !shape.Join(&q.backlogs[channel], c, now) {
 		return p.dropCapped(len(frames))
 	}
-	c = q.backlog.Cap()
+	c = q.backlogs[channel].Cap()
 	for i := 0; c != nil && i < len(frames); i++ {
-		p.push(r.hop.addrs[0], capped{packets: [][]byte{slices.Clone(frames[i])}, backlog: q.backlog, relay: q, channel: channel}, now)
+		batch := capped{packets: [][]byte{slices.Clone(frames[i])}, backlog: q.backlogs[channel], relay: q, channel: channel, stale: mono.Never}
+		if h, err := wire.ParseHeader(frames[i]); err != nil || carriesData(h) {
+			batch.stale = now.Add(frameLife)
+		}
+		p.push(r.hop.addrs[0], batch, now)
 	}
 	return c != nil
 }
@@ -246,7 +257,7 @@ func (p *Plane) signal(batch capped) (rest capped, dropped int) {
 
 func (o *Outbound) sendCapped(batch capped, now mono.Time) {
 	if batch.relay != nil && len(batch.packets) > 0 {
-		if via := batch.relay.via.Load(); batch.backlog.Leave(capOn(*o.plane.caps.Load(), via.hop.route()), len(batch.packets[0]), now) {
+		if via := batch.relay.via.Load(); now < batch.stale && batch.backlog.Leave(capOn(*o.plane.caps.Load(), via.hop.route()), len(batch.packets[0]), now) {
 			o.frame(via, batch.channel, batch.packets, now)
 		} else {
 			o.plane.dropCapped(len(batch.packets))

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 )
 
@@ -39,6 +38,6 @@ func TestHandshakeDoesNotWaitInARelaysFullCap(t *testing.T) {
 		b.Kill()
 		b.Start()
 		s.run(15 * second)
-		knownbug.Always(s, "handshake-waits-in-a-relays-cap", overdue(back))
+		s.stallsAtMost(promise, []*sim.Flow{stream, back})
 	})
 }

@@ -1,6 +1,4 @@
-# A relayed pair's handshake waits in the relay's full cap
-
-Open.
+# A relayed pair's handshake waited in the relay's full cap
 
 **Found by** the `vloss4` tester, a model. Script: `vloss4-restart-waits-behind-stale-frames`. Promises C7 and H12.
 
@@ -16,4 +14,9 @@ Open.
   But in one of eight runs with renewals under a full cap, 33 packets from a Nebula 1.11.1 to a Laneway arrived out of order, and none did in eight without the change.
   With no fault but the full cap, two Laneway pairs of six also made ten tunnels in 75 s, where each had made one. Neither was traced. Reordering is worse than the stall, so the change was not kept.
 
-**Test.** `TestHandshakeDoesNotWaitInARelaysFullCap`, in `internal/sim`, expects the failure.
+**Fix.** Both attempts let a handshake pass data, and the order was what broke. Now nothing passes: a frame of data that has waited for 0.4 s is dropped at its turn, which costs none of the rate.
+Any other frame keeps its place, and so waits for 0.4 s too. A peer that forges inner headers only keeps its own queue long. Each channel of a pair is also a flow of its own in the cap.
+
+**Left over.** A sender that offers over 1 MiB in 0.4 s, or 21 Mbit/s, to a much lower cap still fills the queue, and its handshakes are then dropped with its data.
+
+**Test.** `TestHandshakeDoesNotWaitInARelaysFullCap`, in `internal/sim`. The tester's script was not run again.
