@@ -66,7 +66,8 @@ func (r *hopRecorder) see(when time.Time, _ bool, headers []byte, _ int) {
 	if kind != typeData && kind != typeLaneData {
 		return
 	}
-	hop := Hop{Pair: Pair{from.Name, to.Name}, Frames: kind == typeData && d.Payload[1] == subtypeRelay, Reverse: from.Index > to.Index}
+	frames := kind == typeData && d.Payload[1] == subtypeRelay || kind == typeLaneData && d.Payload[1]&0x0f == payloadFrame
+	hop := Hop{Pair: Pair{from.Name, to.Name}, Frames: frames, Reverse: from.Index > to.Index}
 	i := slices.IndexFunc(r.hops, func(h Hop) bool { return h.Pair == hop.Pair && h.Frames == hop.Frames })
 	if i < 0 {
 		i, r.hops = len(r.hops), append(r.hops, hop)

@@ -22,6 +22,7 @@ const (
 	typeData      = 1
 	subtypeRelay  = 1
 	typeLaneData  = 7 // Laneway's own
+	payloadFrame  = 9 // in the low half of its subtype
 
 	// One move interleaves two ports until the old path has drained, and a search
 	// tries a few ports a second. Spraying goes on without a pause this long.
