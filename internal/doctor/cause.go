@@ -80,7 +80,9 @@ func (d *direction) cause() (api.Finding, bool) {
 	case full == 0:
 		return api.Finding{}, false
 	}
-	if c, fix, why := d.onePath(); c != "" {
+	if c, fix, why := d.onePath(); c == "relayed" && d.peer.LanesUp() > 0 {
+		return warn(c, fix, "%s, on %s with %d full. The limit is the relay, or the paths to or from it.", why, units.Count(d.busyLanes(), "lane"), full)
+	} else if c != "" {
 		return warn(c, fix, "%s, which is full.", why)
 	}
 	if d.peer.LanesUp() == 0 {
@@ -100,7 +102,10 @@ func (d *direction) onePath() (c check, fix, why string) {
 		if d.punches {
 			fix = "open or forward UDP to listen.port at either host: this one punches holes, so a NAT or firewall defeats that, or the peer does not punch"
 		}
-		return "relayed", fix, fmt.Sprintf("it all goes through the relay %s, on one path", d.peer.Relay)
+		if why = fmt.Sprintf("it all goes through the relay %s", d.peer.Relay); d.peer.LanesUp() == 0 {
+			why += ", on one path"
+		}
+		return "relayed", fix, why
 	case d.peer.Software == api.Nebula:
 		return "nebula", "run Laneway on the peer", "the peer runs Nebula, so all connections share one receive queue and one path"
 	case d.flows[0].Rate >= loneShare*d.rate && d.flows[0].Lanes == nil:

@@ -13,7 +13,19 @@
 | The search ended as its widest round left, and a raised tolerance of loss put off the next | That round is given three timeouts | 37 |
 | A Punch went once, by the lossy path | It goes three times if no lane works | 5 |
 
-The first two apply only between Laneway hosts with no lanes open. With lanes, the wider trials left `TestLanesFollowDemand` a lane short on one full path.
+The first two apply only between Laneway hosts. With lanes they apply only while the base is in trouble and no path has a queue, since wider trials left `TestLanesFollowDemand` a lane short on one full path.
+
+**Once hops [had lanes](../relay-lanes.md)**, the loss made these flows heavy, and the test's scene showed two more causes.
+
+| Change | Of 160 |
+|---|---|
+| Frames as lane data, with wide trials only where there are no lanes | 50 |
+| Wide trials with lanes too, as above | 21 |
+| A search tries at once each path that the peer's NAT opens. It used to end with 70 such paths untried. Alone | 48 |
+| Both. **Kept** | 7 |
+| Both, with `lanes.count: 0` | 0 |
+
+Wrong guesses, each beside the second row: more copies of a Punch (21), not counting such loss as holding flows back (24 and 25), and suspecting a path whatever the usual loss (26).
 
 **Tried in vain.** Four times as many trials as in the second row gave 100. Answering every run of probes by the way back too gave 106.
 
