@@ -76,12 +76,19 @@ const (
 	// Loss on the path, or at a peer that is short of CPU, yields to no rate. So the pace is never below a Nebula sender's.
 	minRate = 60e3
 	maxRate = 4e6
-	// While data waits, the rate's logarithm rises by firstRise a second until a test is lost, and then by laterRise.
-	firstRise = 5
-	laterRise = 0.1
+	// While data waits, the rate's logarithm rises by maxRise a second. After a fall it begins again at riseScale times the square
+	// of the seconds since. So it regains one fall in half a second, and soon leaves a rate that only chance has marked.
+	maxRise   = 5
+	riseScale = 1.2
 	// A lost test takes the share fall off the rate, or off headroom times what was really sent.
 	fall     = 0.05
 	headroom = 1.1
+	// The path's own loss is a mean over backgroundTests, and at most maxBackground: 2.5% each way. backgroundMargin covers the mean's error.
+	backgroundTests  = 500
+	maxBackground    = 0.05
+	backgroundMargin = 2
+	// A run of lost tests cancels runWeight single ones.
+	runWeight = 3
 	// paceReview is the least time over which a rate is measured.
 	paceReview = 12 * time.Millisecond
 )

@@ -107,25 +107,41 @@ func TestFailoverTakesNoLongerThanTheWorst(t *testing.T) {
 	}
 }
 
-// The sender always has data waiting, and the peer's socket drops whatever exceeds its rate.
+// flood plays a sender that always has data waiting, and a peer whose socket drops whatever exceeds the rate that it reads at.
+func (r *rig) flood(reads float64, d time.Duration) (taken, lost float64) {
+	pacing := &r.view.Pacing
+	pacing.Rate = max(pacing.Rate, 60e3)
+	for range d / ms {
+		sent := pacing.Rate / 1000
+		pacing.Sent, pacing.Waited, r.overflow = pacing.Sent+sent, pacing.Waited+ms, max(0, 1-reads/pacing.Rate)
+		taken, lost = taken+sent*(1-r.overflow), lost+sent*r.overflow
+		r.send(100, false)
+		r.run(ms)
+	}
+	return taken, lost
+}
+
 func TestPaceFindsWhatThePeerCanRead(t *testing.T) {
 	for _, reads := range []float64{70e3, 150e3, 200e3} {
 		r := newRig(ms)
-		pacing := &r.view.Pacing
-		pacing.Rate = 60e3
-		carry := func(d time.Duration) (taken, lost float64) {
-			for range d / ms {
-				sent := pacing.Rate / 1000
-				pacing.Sent, pacing.Waited, r.overflow = pacing.Sent+sent, pacing.Waited+ms, max(0, 1-reads/pacing.Rate)
-				taken, lost = taken+sent*(1-r.overflow), lost+sent*r.overflow
-				r.send(100, false)
-				r.run(ms)
-			}
-			return taken, lost
-		}
-		carry(300 * ms)
-		if taken, lost := carry(10 * time.Second); taken < 10*reads*9/10 || lost > taken/200 {
+		r.flood(reads, 300*ms)
+		if taken, lost := r.flood(reads, 10*time.Second); taken < 10*reads*9/10 || lost > taken/200 {
 			t.Errorf("a peer that reads %.0f a second took %.0f in 10 s, and lost %.0f", reads, taken, lost)
+		}
+	}
+}
+
+func TestPaceTellsThePathsLossFromThePeers(t *testing.T) {
+	for _, loss := range []float64{0.001, 0.005, 0.02} {
+		for _, reads := range []float64{90e3, 600e3} {
+			r := newRig(ms)
+			for port := range ports {
+				r.out[port], r.back[port] = way{loss: loss}, way{loss: loss}
+			}
+			r.flood(reads, 5*time.Second)
+			if taken, lost := r.flood(reads, 20*time.Second); taken < 20*reads*0.8 || lost > taken*(2*loss+0.005) {
+				t.Errorf("at a loss of %v, a peer that reads %.0f a second took %.0f in 20 s, and its socket dropped %.0f", loss, reads, taken, lost)
+			}
 		}
 	}
 }

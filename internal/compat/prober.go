@@ -29,8 +29,9 @@ type prober struct {
 	next   int
 	sent   uint64
 	// lost counts those that a later one's answer has passed, and the last of them left at lastLost.
-	lost     uint64
-	lastLost mono.Time
+	// runs counts the answers that have passed more than one.
+	lost, runs uint64
+	lastLost   mono.Time
 	// lostThere counts those known to be lost on the way there. The last reply had counter, and answered the test with number.
 	lostThere       int
 	number, counter uint64
@@ -152,12 +153,16 @@ func (pr *prober) replied(label wire.Label, counter uint64, rtt time.Duration, n
 	} else {
 		pr.ledger.Heard(left, now)
 	}
+	before := pr.lost
 	for i := range pr.labels {
 		if other := &pr.labels[i]; other.awaited && (other.left < left || label < Labels && other.number < pr.number) {
 			other.awaited, pr.lost, pr.lastLost = false, pr.lost+1, max(pr.lastLost, other.left)
 		} else if other.awaited {
 			later, since = later+1, min(since, other.left)
 		}
+	}
+	if pr.lost > before+1 {
+		pr.runs++
 	}
 	return left, later, since
 }
