@@ -8,6 +8,7 @@ import (
 	"log"
 	"regexp"
 	"slices"
+	"sync"
 
 	"laneway/internal/sim/bottleneck"
 	"laneway/internal/window"
@@ -50,8 +51,7 @@ func main() {
 
 func report(c *bottleneck.Case, design func() bottleneck.Controller, first, seeds uint64) {
 	var used, ours, least, others, dropped, wait []float64
-	for i := range seeds {
-		o := c.Run(design, first+i)
+	for _, o := range sideBySide(seeds, func(i uint64) bottleneck.Outcome { return c.Run(design, first+i) }) {
 		used, ours, least = append(used, o.Used), append(ours, o.Ours), append(least, o.Least)
 		others, dropped, wait = append(others, o.Others), append(dropped, o.Dropped), append(wait, o.Wait.Seconds()*1000)
 	}
@@ -64,9 +64,8 @@ func report(c *bottleneck.Case, design func() bottleneck.Controller, first, seed
 
 func reportDrawn(design func() bottleneck.Controller, first, count uint64) {
 	var used, dropped []float64
-	for seed := first; seed < first+count; seed++ {
-		c := bottleneck.Draw(seed)
-		o := c.Run(design, seed)
+	for i, o := range sideBySide(count, func(i uint64) bottleneck.Outcome { return new(bottleneck.Draw(first+i)).Run(design, first+i) }) {
+		c := bottleneck.Draw(first + uint64(i))
 		used, dropped = append(used, o.Used), append(dropped, o.Dropped)
 		if o.Used < 80 {
 			fmt.Printf("%s used %.0f: %d on %v\n", c.Name, o.Used, c.Ours, c.Link)
@@ -74,6 +73,16 @@ func reportDrawn(design func() bottleneck.Controller, first, count uint64) {
 	}
 	slices.Sort(used)
 	fmt.Printf("drawn: used %.1f, 5th percentile %.0f, worst %.0f; dropped %.2f\n", mean(used), used[count/20], used[0], mean(dropped))
+}
+
+func sideBySide(runs uint64, run func(uint64) bottleneck.Outcome) []bottleneck.Outcome {
+	var all sync.WaitGroup
+	outcomes := make([]bottleneck.Outcome, runs)
+	for i := range runs {
+		all.Go(func() { outcomes[i] = run(i) })
+	}
+	all.Wait()
+	return outcomes
 }
 
 func mean(values []float64) (m float64) {

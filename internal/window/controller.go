@@ -27,7 +27,8 @@ const (
 	// epoch is how often the queue is drained. All legs of a host do so together, as they read one clock.
 	epoch = 4 * time.Second
 	// longMemory is how many times as long the least delay is kept beside other hosts' queues.
-	longMemory = 16
+	// A leg yields to those every retestEpochs, to see whether they have gone.
+	longMemory, retestEpochs = 16, 4
 	// A leg competes once a long queue has held it under squeezedShare of its best rate for squeezedRounds.
 	squeezedShare, squeezedRounds = 0.7, 3
 	// Overflows that are within policedRounds of each other show that delay gives no warning.
@@ -51,6 +52,8 @@ const (
 	competing
 	// policed takes neither less nor more than TCP would.
 	policed
+	// transparent leaves the share to the connections inside.
+	transparent
 )
 
 // Controller is the window and pace of one leg. Its zero value is ready for use.
@@ -69,8 +72,8 @@ type Controller struct {
 	queue      pathQueue
 	// full says that the window or the pace was the last round's limit.
 	full bool
-	// These are rates: the last round's, the smoothed one, and the highest that this has lately been.
-	last, rate, best float64
+	// These are rates: the last round's, the smoothed one, and the highest that this has lately been. peak is the highest round's.
+	last, rate, best, peak float64
 	// squeezed counts rounds in a row. After an overflow, wary counts down rounds, and overflowing epochs.
 	squeezed, wary, overflowing int
 	// recovery is when the window was last cut. What was sent before then cannot cut it again.
@@ -89,16 +92,16 @@ func (c *Controller) weight() float64 { return cmp.Or(c.connections, 1) }
 // RTT returns the smoothed round trip and its mean deviation (RFC 9002, 5.3).
 func (c *Controller) RTT() (smoothed, variation time.Duration) {
 	if c.state == unmeasured {
-		return initialRTT, initialRTT / 4
+		return max(initialRTT, c.delays.bare), initialRTT / 4
 	}
 	return c.delays.smoothed, c.delays.variation
 }
 
 // Update takes what the peer has reported.
 func (c *Controller) Update(f Feedback, now mono.Time) {
-	before := c.delays.queue
+	before, fell := c.delays.queue, time.Duration(0)
 	if f.Sent != 0 {
-		c.delays.add(f.Sample)
+		fell = c.delays.add(f.Sample)
 	}
 	if c.state == unmeasured {
 		if f.Sent != 0 {
@@ -108,7 +111,7 @@ func (c *Controller) Update(f Feedback, now mono.Time) {
 		return
 	}
 	queue := max(0, c.delays.queue-c.timeFor(f.Behind))
-	c.queue.latest += (queue - c.queue.latest) / 2
+	c.queue.add(queue, fell)
 	// A full queue drops when it is at its longest, so what is lost between two short samples has another cause.
 	c.round.add(f, queue, c.delays.queue, max(before, c.delays.queue) <= c.calm())
 	if c.state == starting && queue < 2*target && !c.overflowed() {
@@ -139,7 +142,7 @@ func (c *Controller) endRound(now mono.Time) {
 	rate := r.rate(now)
 	carried := max(rate, c.last) // so that a moment's stall costs nothing
 	c.queue.endRound(r)
-	c.last = rate
+	c.last, c.peak = rate, max(c.peak, rate)
 	c.policer.acked += r.acked
 	c.rate += (rate - c.rate) / 4
 	c.best, c.wary = max(c.best, c.rate), max(0, c.wary-1)
@@ -149,14 +152,18 @@ func (c *Controller) endRound(now mono.Time) {
 	switch {
 	case r.began == c.recovery:
 	case c.overflowed():
-		c.backOff(used)
+		c.backOff(carried, used)
 		c.policer.overflowed(now)
 		c.recovery = now
 	default:
-		c.background.learn(r.calm)
+		c.background.learn(r.total, r.calm)
 		if c.full {
 			c.steer(carried, used, now.Sub(r.began))
 		}
+	}
+	if c.state == transparent || c.starved() {
+		c.state = transparent
+		c.standAside(carried, now.Sub(r.began))
 	}
 	c.size = min(max(c.size, minWindow), maxWindow)
 	switch {
@@ -169,29 +176,40 @@ func (c *Controller) endRound(now mono.Time) {
 
 func (c *Controller) beginEpoch(now mono.Time) {
 	// A delay that fell when the leg yielded is a queue, which others may keep for minutes. It must not come to pass for distance.
-	if q := &c.queue; c.state != competing || q.fell < 2*target || now/mono.Time(epoch)%longMemory == 0 {
+	number, othersQueue := now/mono.Time(epoch), c.state == competing && c.queue.fell >= 2*target
+	if !othersQueue || number%longMemory == 0 {
 		c.delays.age()
-		q.floor.age()
+		c.queue.floor.age()
+	}
+	c.overflowing = max(0, c.overflowing-1)
+	if othersQueue && number%retestEpochs != 0 {
+		return
 	}
 	c.queue.opening, c.queue.fell = c.queue.standing, 0
-	c.overflowing = max(0, c.overflowing-1)
 	switch c.state {
-	case unmeasured, starting:
+	case unmeasured, starting, transparent:
 		return
 	case policed:
-		c.best, c.wary = c.rate, 2*policedRounds // so that the test costs others one loss, not two
+		switch {
+		case c.rate < c.best/3: // the losses that it yields to may be the path's own
+		case c.overflowing == overflowEpochs-1 && c.size > initialWindow/4: // the limit is still there, and a TCP of this size would feel the test for long
+			return
+		default:
+			c.wary = 2 * policedRounds // so that the test costs others one loss, not two
+		}
+		c.best = c.rate
 	case competing:
 		c.best = c.rate
 	case steady, draining:
-		c.best, c.fair = c.best*0.95, newCubic(c.size)
+		c.best, c.peak, c.fair = c.best*0.95, c.peak*0.95, newCubic(c.size)
 	}
 	c.state, c.squeezed = draining, 0
 }
 
 // Timeout says that nothing was acknowledged for a probe timeout, for the nth time in a row.
 // After three, what was known of the path is dropped (RFC 9002, 7.6).
-func (c *Controller) Timeout(n int, _ mono.Time) {
-	c.rate /= 2
+func (c *Controller) Timeout(n int, now mono.Time) {
+	c.rate, c.recovery = c.rate/2, now
 	if n == 3 && c.state != unmeasured {
 		c.state, c.size = starting, max(min(c.size, initialWindow), c.size/4)
 	}
@@ -200,9 +218,12 @@ func (c *Controller) Timeout(n int, _ mono.Time) {
 // Inherit is called on a leg that has sent nothing, when a flow comes to it from another, which may be on the same path.
 // Another path starts at half the rate, so a move costs a round trip and not a slow start.
 func (c *Controller) Inherit(from *Controller, samePath bool, _ mono.Time) {
-	if samePath {
+	switch {
+	case samePath:
 		*c = *from
-	} else {
+	case from.state == starting && from.recovery == 0: // nothing has held the flow back, and a wait now would end its slow start
+		c.size, c.delays.bare = max(from.size, initialWindow), from.delays.bare
+	default:
 		first := min(max(from.allowed(), initialWindow/8), initialWindow) // a flow from a slow path may well find another
 		c.size, c.delays.bare = max(from.rate*from.span(0)/2, first), from.delays.bare
 	}

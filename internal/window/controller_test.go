@@ -3,6 +3,7 @@ package window_test
 import (
 	"cmp"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func mean(c *bottleneck.Case) (m bottleneck.Outcome) {
 }
 
 func TestAPathIsFilledWithoutFloodingIt(t *testing.T) {
-	lower := map[string]float64{"cross": 85, "cross40": 80, "longer-route": 70}
+	lower := map[string]float64{"cross": 85, "cross40": 80, "longer-route": 70, "shallow-runs": 70}
 	for _, c := range bottleneck.Alone {
 		t.Run(c.Name, func(t *testing.T) {
 			t.Parallel()
@@ -49,7 +50,11 @@ func TestNeitherSideOfASharedPathStarves(t *testing.T) {
 	for _, c := range bottleneck.Shared {
 		t.Run(c.Name, func(t *testing.T) {
 			t.Parallel()
-			if o := mean(&c); o.Others < 80 || o.Ours < 30 || o.Used < 90 {
+			others, used := 80.0, 90.0
+			if strings.HasPrefix(c.Name, "wan-") { // CUBIC's cycle takes seconds there, so a head start outlasts the run
+				others, used = 60, 85
+			}
+			if o := mean(&c); o.Others < others || o.Ours < 70 || o.Used < used {
 				t.Errorf("got %+v", o)
 			}
 		})

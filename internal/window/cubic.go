@@ -9,7 +9,9 @@ const (
 	// beta is the share of its window that CUBIC keeps at a loss. That would leave a path with no queue idle, so there it is gentleBeta.
 	beta, gentleBeta = 0.7, 0.85
 	// Until its first loss Linux's CUBIC grows by 5% a round trip. A paced sender meets that loss later, so this takes less.
-	firstGrowth = 0.03
+	firstGrowth = 0.04
+	// policedGrowth is the share of TCP's growth that is taken where there is hardly a queue. TCP's bursts meet more of the overflows there.
+	policedGrowth = 0.6
 )
 
 // cubic is the window that one TCP connection would have, if it lost only what congestion drops.
@@ -35,6 +37,12 @@ func cutCubic(plateau, kept float64) cubic {
 	return cubic{size: size, plateau: plateau, elapsed: math.Cbrt((size - plateau) / scale), scale: scale, reno: size, step: renoStep(kept)}
 }
 
+// makeRoom lowers the plateau of a window that was cut before it regained the last, since another is growing (RFC 9438, 4.7).
+func (c *cubic) makeRoom() {
+	c.plateau = (c.plateau + c.size) / 2
+	c.elapsed = math.Cbrt((c.size - c.plateau) / c.scale)
+}
+
 func renoStep(kept float64) float64 {
 	kept = min(max(kept, beta), gentleBeta)
 	return 3 * (1 - kept) / (1 + kept) * Datagram
@@ -44,6 +52,8 @@ func renoStep(kept float64) float64 {
 // with the power 3/4 of the curve's speed, so both are scaled for the window to be that of so many connections.
 func (c *cubic) grow(took, rtt time.Duration, share, connections float64) {
 	c.elapsed += share * connections * math.Cbrt(connections) * took.Seconds()
-	c.reno += share * min(connections*connections*c.step, c.size/32) * float64(took) / float64(rtt) // or a crowd of tiny windows would lose a tenth
+	// A window lasts minSpan at least. In that time a TCP with a shorter round trip takes several steps, and each adds more to its rate.
+	steps := connections * float64(max(rtt, minSpan)) / float64(rtt)
+	c.reno += share * min(steps*steps*c.step, c.size/32) * float64(took) / float64(max(rtt, minSpan)) // or a crowd of tiny windows would lose a tenth
 	c.size = min(1.5*c.size, max(c.reno, c.plateau+c.scale*c.elapsed*c.elapsed*c.elapsed))
 }

@@ -44,12 +44,14 @@ type delays struct {
 	usual time.Duration
 }
 
-func (d *delays) add(s Sample) {
+// add returns by how much the least delay has fallen.
+func (d *delays) add(s Sample) (fell time.Duration) {
 	oneWay, roundTrip := s.Arrived.Sub(s.Sent), s.RTT-s.Held
 	if d.smoothed == 0 {
 		d.smoothed, d.variation, d.bare = s.RTT, s.RTT/2, roundTrip
-		d.oneWay, d.roundTrip = unknown, unknown
+		d.oneWay, d.roundTrip = least{oneWay, forever, forever}, unknown
 	}
+	fell = min(max(0, d.oneWay.value()-oneWay), s.RTT)
 	d.variation += ((d.smoothed - s.RTT).Abs() - d.variation) / 4
 	d.smoothed += (s.RTT - d.smoothed) / 8
 	// Each can only overstate the queue: the first by the clocks' drift, and the second by a queue on the way back.
@@ -57,6 +59,7 @@ func (d *delays) add(s Sample) {
 	d.usual += (queue - d.usual) / 64
 	d.bare += (roundTrip - queue - d.bare) / 8
 	d.queue = queue
+	return fell
 }
 
 func (d *delays) age() {
@@ -67,15 +70,27 @@ func (d *delays) age() {
 // pathQueue splits the queue that samples meet into what stands, and what comes and goes with jitter, bursts and pauses.
 type pathQueue struct {
 	latest, standing, ripple time.Duration
+	// scatter is how far one sample usually is from the last.
+	scatter time.Duration
 	// fell is the most that the standing queue has been below opening, its length as the epoch began.
 	opening, fell time.Duration
 	// floor is of each round's mean. Where jitter keeps the order, a busy path holds every datagram longer than an idle one does.
 	floor least
 }
 
+// add takes a sample's queue, above a least delay that has just fallen by so much.
+func (q *pathQueue) add(queue, fell time.Duration) {
+	q.scatter += ((queue - q.latest).Abs() - q.scatter) / 8
+	q.latest += (queue - q.latest) / 2
+	for i := range q.floor {
+		q.floor[i] += min(fell, forever-q.floor[i])
+	}
+}
+
 func (q *pathQueue) endRound(r *round) {
-	mean := r.sum / time.Duration(r.samples)
-	q.standing = max(0, r.shortest-q.floor.record(mean))
+	mean := r.mean()
+	margin := 2 * q.scatter / time.Duration(r.samples) // the mean of a few samples may be low by luck
+	q.standing = max(0, r.shortest-q.floor.record(mean+margin))
 	q.fell = max(q.fell, q.opening-q.standing)
 	q.ripple += (mean - q.standing - q.ripple) / 4
 }

@@ -10,6 +10,8 @@ import (
 type policer struct {
 	// depth is the queue at which the limit was last found.
 	depth time.Duration
+	// queues says that the limit, however short, is a queue's. What is lost while that is empty has another cause.
+	queues bool
 	// acked counts bytes, and overflows has that count at the last two, oldest first.
 	acked     int
 	overflows [2]reading
@@ -30,7 +32,7 @@ func (p *policer) everOverflowed() bool { return p.overflows[1].at != 0 }
 // A token bucket is empty at each overflow, so the mean since then is free of its bursts.
 func (c *Controller) Policed(now mono.Time) float64 {
 	from := c.policer.overflows[0]
-	if c.state != policed || now <= from.at {
+	if c.state < policed || now <= from.at {
 		return 0
 	}
 	return float64(c.policer.acked-from.acked) / now.Sub(from.at).Seconds()

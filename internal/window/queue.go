@@ -29,6 +29,8 @@ func (c *Controller) MaxBacklog() int { return int(c.pace() * c.MaxWait().Second
 // Queue decides when one flow's queue at the sender tells TCP to slow down. Its zero value is ready for use.
 type Queue struct {
 	above mono.Time // since when every packet has waited too long, or 0
+	// passed is the last overflow that the flow has been told of.
+	passed mono.Time
 }
 
 // Signals lets a queue stand that keeps the leg full through TCP's cut, even if the leg has yielded for a moment.
@@ -41,6 +43,9 @@ func (q *Queue) Signals(c *Controller, waited time.Duration, size, behind int, n
 		allowed = turnTarget + rtt
 	}
 	switch {
+	case c.PassedOn() > q.passed:
+		q.passed = c.PassedOn()
+		return true
 	case waited < allowed || behind == 0 || waited.Seconds()*c.rate < c.fair.size/2:
 		q.above = 0
 	case q.above == 0:

@@ -39,6 +39,8 @@ func (r *round) add(f Feedback, queue, withBurst time.Duration, calm bool) {
 	}
 }
 
+func (r *round) mean() time.Duration { return r.sum / time.Duration(r.samples) }
+
 // rate returns the bytes that arrived in a second. The peer's clock leaves out the way back, but is believed only so far.
 func (r *round) rate(now mono.Time) float64 {
 	took := now.Sub(r.began)

@@ -5,30 +5,52 @@ import (
 	"time"
 )
 
-// overflowed reports whether the round's losses or marks are congestion's. Beside a TCP, one loss from a queue is enough.
+// overflowed reports whether the round's losses or marks are congestion's. Beside a TCP or a limit that gives no warning, it
+// takes less: one loss from a queue, or two where there is no queue to tell by.
 func (c *Controller) overflowed() bool {
 	r := &c.round
-	return r.marked || r.total.lost > c.background.limit(r.total.all) ||
-		c.state >= competing && r.total.lost > r.calm.lost && !c.background.hides(c.size)
+	switch {
+	case r.marked || c.background.exceededBy(r.total):
+		return true
+	case c.state < competing && c.wary == 0:
+		return false
+	}
+	queued := r.total.lost > r.calm.lost
+	if queued && c.state >= competing && !c.background.hides(c.size) {
+		return true
+	}
+	return (queued || !c.policer.queues) && r.total.lost > c.background.chance(c.background.lost, r.total.all)
 }
 
 // backOff answers an overflow in a round that used so much of the window.
-func (c *Controller) backOff(used float64) {
+func (c *Controller) backOff(carried, used float64) {
 	r := &c.round
-	arrived := c.size * max(1-r.total.share(), 0.25)
+	arrived := c.size * max(1-r.total.share()*(1-1/max(r.total.runs, 1)), 0.25) // one run says nothing of the overload
 	c.growth, c.overflowing = minGrowth, overflowEpochs
+	if c.background.exceededBy(r.total) {
+		c.policer.queues = r.mean()-c.queue.floor.value() > 2*noise
+	}
+	if c.state == transparent {
+		c.background.discount()
+		c.fair = cutCubic(c.fair.size, beta)
+		return
+	}
 	if c.state == policed || c.state == competing && c.size <= c.fair.size {
 		c.background.discount()
+		early := c.size < c.fair.plateau
 		c.fair = cutCubic(arrived, beta)
 		if c.state == policed {
 			c.fair = cutCubic(arrived, gentleBeta)
 			c.fair.step = renoStep(c.fair.size / c.size)
 		}
+		if early {
+			c.fair.makeRoom()
+		}
 		c.size = c.fair.size
 		return
 	}
-	c.background.learn(r.calm)
-	c.size = min(c.size, max(min(c.size, used)/4, c.last*c.span(0)))
+	c.background.learn(r.total, r.calm)
+	c.size = min(c.size, max(min(c.size, used)/4, carried*c.span(0)))
 	unwarned := r.marked || r.longest-c.queue.floor.value() < 2*target
 	switch {
 	case unwarned && c.wary > 0:
@@ -38,7 +60,7 @@ func (c *Controller) backOff(used float64) {
 		c.size = max(c.size, c.fair.size)
 	case c.state == starting:
 		c.state, c.fair = steady, newCubic(c.size)
-		if c.queue.standing < noise { // a burst may have overflowed a path that is far from full
+		if c.queue.standing < noise && r.longest > target/2 { // a burst may have overflowed a path that is far from full
 			c.growth = maxGrowth / 2
 		}
 	case r.total.share() > 1-gentleBeta:
@@ -52,10 +74,10 @@ func (c *Controller) backOff(used float64) {
 // steer sets the window after a round in which it was the limit, and nothing overflowed.
 func (c *Controller) steer(carried, used float64, took time.Duration) {
 	queue := c.queue.standing
-	rtt := max(c.delays.smoothed, minSpan/4)
+	rtt := max(c.delays.smoothed, noise)
 	took = min(took, 2*max(c.delays.smoothed, minSpan)) // a pause earns nothing
 	switch c.state {
-	case unmeasured, draining:
+	case unmeasured, draining, transparent:
 	case starting:
 		// The eighth is HyStart++'s (RFC 9406). It gives a latecomer a foothold in a long queue, which it takes for distance.
 		if queue < max(target/2, c.delays.bare/8) {
@@ -80,12 +102,14 @@ func (c *Controller) steer(carried, used float64, took time.Duration) {
 		c.matchTCP(took, rtt)
 		c.size = max(c.size, c.fair.size)
 	case policed:
-		share := 0.6 // to make up for the slack that each epoch's test takes from any TCP
+		share := policedGrowth
 		if c.background.hides(c.size) {
 			share = 1
 		}
 		c.fair.grow(took, rtt, share, c.weight())
-		c.size = c.fair.size
+		if c.size = c.fair.size; c.size*gentleBeta > c.fair.plateau+superPacket { // the limit has risen
+			c.state = steady
+		}
 	}
 }
 
@@ -95,10 +119,10 @@ func (c *Controller) matchTCP(took, rtt time.Duration) {
 	case c.size > 2*c.fair.size:
 	case c.queue.standing < 2*target && (c.overflowing == 0 || c.state == steady): // only legs like this one hold so short a queue
 	case !c.policer.everOverflowed():
-		size := c.fair.size * (1 + firstGrowth*float64(took)/float64(rtt))
+		size := c.fair.size * (1 + firstGrowth*float64(took)/float64(max(rtt, minSpan/4)))
 		c.fair = newCubic(size)
 	default:
-		c.fair.grow(took, rtt, 0.8, c.weight()) // as the leg also takes what TCP leaves after its cuts
+		c.fair.grow(took, rtt, 1, c.weight())
 	}
 }
 

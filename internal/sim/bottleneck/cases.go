@@ -19,9 +19,18 @@ var Alone = []Case{
 	{Name: "loss10", Link: Link{Mbit: 100, RTT: 10 * ms, Queue: 20 * ms, Loss: 0.001}},
 	{Name: "loss40", Link: Link{Mbit: 100, RTT: 40 * ms, Queue: 20 * ms, Loss: 0.001}},
 	{Name: "heavy-loss80", Link: Link{Mbit: 200, RTT: 80 * ms, Queue: 12 * ms, Loss: 0.01}},
+	{Name: "loss200", Link: Link{Mbit: 100, RTT: 200 * ms, Queue: 20 * ms, Loss: 0.005}},
+	{Name: "most-loss", Link: Link{Mbit: 100, RTT: 20 * ms, Queue: 20 * ms, Loss: 0.02}},
+	{Name: "short-runs", Link: Link{Mbit: 100, RTT: 40 * ms, Queue: 20 * ms, Loss: 0.01, LossRun: 4}},
+	{Name: "long-runs", Link: Link{Mbit: 200, RTT: 20 * ms, Queue: 20 * ms, Loss: 0.005, LossRun: 20}},
+	{Name: "lost-batches", Link: Link{Mbit: 500, RTT: 10 * ms, Queue: 10 * ms, Loss: 0.01, Whole: true}},
+	{Name: "policed-batches", Link: Link{Mbit: 200, RTT: 2 * ms, Queue: 10 * ms, Policer: true, Whole: true}},
 	{Name: "shallow", Link: Link{Mbit: 100, RTT: 10 * ms, Queue: 2 * ms}},
+	{Name: "shallow40", Link: Link{Mbit: 100, RTT: 40 * ms, Queue: 2 * ms}},
+	{Name: "shallow-runs", Link: Link{Mbit: 200, RTT: 20 * ms, Queue: 3 * ms, Loss: 0.005, LossRun: 5}},
 	{Name: "shallow-loss", Link: Link{Mbit: 200, RTT: 40 * ms, Queue: 2 * ms, Loss: 0.003}},
 	{Name: "policer", Link: Link{Mbit: 100, RTT: 5 * ms, Queue: 20 * ms, Policer: true}},
+	{Name: "policer80", Link: Link{Mbit: 100, RTT: 80 * ms, Queue: 20 * ms, Policer: true}},
 	{Name: "policer-loss", Link: Link{Mbit: 200, RTT: 40 * ms, Queue: 10 * ms, Policer: true, Loss: 0.001}},
 	{Name: "jitter", Link: Link{Mbit: 100, RTT: 2 * ms, Queue: 12 * ms, Jitter: 3 * ms}},
 	{Name: "jitter-loss", Link: Link{Mbit: 100, RTT: 30 * ms, Queue: 20 * ms, Jitter: 8 * ms, Loss: 0.003}},
@@ -59,6 +68,8 @@ func shared(mixes ...Case) (cases []Case) {
 		{Name: "2ms", Link: Link{Mbit: 200, RTT: 10 * ms, Queue: 2 * ms}},
 		{Name: "policer", Link: Link{Mbit: 200, RTT: 10 * ms, Queue: 20 * ms, Policer: true}},
 		{Name: "wan", Link: Link{Mbit: 200, RTT: 40 * ms, Queue: 12 * ms}},
+		{Name: "wan-2ms", Link: Link{Mbit: 100, RTT: 40 * ms, Queue: 2 * ms}},
+		{Name: "wan-policer", Link: Link{Mbit: 100, RTT: 40 * ms, Queue: 20 * ms, Policer: true}},
 	} {
 		for _, c := range mixes {
 			c.Name, c.Link, c.Length = link.Name+"/"+c.Name, link.Link, 32*time.Second

@@ -1,5 +1,5 @@
 // Package bottleneck runs congestion controllers against each other on one link, datagram by datagram.
-// It has no tunnel and no inner TCP, so a minute takes milliseconds. A seed fixes the outcome.
+// It has no tunnel and hardly an inner TCP, so a minute takes milliseconds. A seed fixes the outcome.
 package bottleneck
 
 import (
@@ -23,6 +23,10 @@ type Link struct {
 	// Policer makes Queue the depth of a token bucket.
 	Policer bool
 	Loss    float64
+	// LossRun, if above 1, is the mean number of datagrams that are lost in a row.
+	LossRun float64
+	// Whole says that Loss and a policer take or leave each GSO batch as one, as between virtual machines.
+	Whole bool
 	// Jitter is the most that is added each way. It keeps the order.
 	Jitter time.Duration
 	// Mark, if set, is the queue above which datagrams are marked with CE.
@@ -48,6 +52,7 @@ type network struct {
 	free     mono.Time
 	rerouted mono.Time
 	crossing bool
+	losing   bool
 	owed     float64 // datagrams of cross traffic
 }
 
@@ -70,6 +75,14 @@ func (n *network) admit(now mono.Time) (time.Duration, bool) {
 		return 0, true
 	}
 	return wait, true
+}
+
+// loses draws the fate of a datagram, which may be the first of its batch.
+func (n *network) loses(first bool) bool {
+	if run := max(n.LossRun, 1); first || !n.Whole {
+		n.losing = n.losing && run > 1 && n.rand.Float64() > 1/run || n.rand.Float64() < n.Loss/run
+	}
+	return n.losing
 }
 
 func (n *network) cross(now mono.Time) {

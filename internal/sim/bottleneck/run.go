@@ -40,13 +40,17 @@ func (c *Case) Run(design func() Controller, seed uint64) Outcome {
 	for i := range senders {
 		s := &senders[i]
 		s.net, s.resumes = n, start.Add(max(0, -c.Late)+n.upTo(20*ms))
+		controller := design()
+		if tunnel, ok := controller.(*window.Controller); ok {
+			s.inner = &innerTCP{tunnel: tunnel}
+		}
 		switch {
 		case i < ours:
-			s.Controller, s.late, s.resumes = design(), ms, s.resumes.Add(c.Late)
+			s.Controller, s.late, s.resumes = controller, ms, s.resumes.Add(c.Late)
 		case c.Rival == nil:
-			s.Controller, s.late = &shifted{design(), n.upTo(time.Minute)}, ms
+			s.Controller, s.late = &shifted{controller, n.upTo(time.Minute)}, ms
 		default:
-			s.Controller = c.Rival()
+			s.Controller, s.inner = c.Rival(), nil
 		}
 	}
 	play := func(from, to time.Duration) {

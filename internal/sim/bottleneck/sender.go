@@ -36,6 +36,8 @@ type ack struct {
 type sender struct {
 	Controller
 	net *network
+	// inner, if set, is the connection inside a tunnel.
+	inner *innerTCP
 	// late is the most that its timers are late by.
 	late time.Duration
 
@@ -76,7 +78,7 @@ func (s *sender) step(now mono.Time) {
 	}
 	for now >= s.wake {
 		room, next := s.Room(len(s.flight)*window.Datagram, now)
-		if room = min(room, s.acked+(10-len(s.flight))*window.Datagram); room > 0 {
+		if room = min(room, s.offered()-len(s.flight)*window.Datagram); room > 0 {
 			s.send(min((room-1)/window.Datagram+1, 46), now)
 		} else if s.wake = next; next != mono.Never {
 			s.wake = next.Add(s.net.upTo(s.late))
@@ -84,19 +86,32 @@ func (s *sender) step(now mono.Time) {
 	}
 }
 
+// offered returns how much the application would have in flight.
+func (s *sender) offered() int {
+	if s.inner != nil && s.inner.window > 0 {
+		return int(s.inner.window)
+	}
+	return s.acked + 10*window.Datagram
+}
+
 func (s *sender) send(datagrams int, now mono.Time) {
 	n := s.net
 	if now != s.sent {
 		s.burst = 0
 	}
+	refused := n.Whole && n.Policer && n.free.Sub(now)+time.Duration(datagrams-1)*n.datagramTime() > n.Queue
 	for i := range datagrams {
 		d := datagram{sent: now, behind: s.burst * window.Datagram}
 		s.burst++
-		switch wait, admitted := n.admit(now); {
+		wait, admitted := time.Duration(0), false
+		if !refused {
+			wait, admitted = n.admit(now)
+		}
+		switch {
 		case !admitted:
 			s.dropped++
 			s.uncovered, s.missing = s.uncovered+1, s.missing+1
-		case n.rand.Float64() < n.Loss:
+		case n.loses(i == 0):
 			s.uncovered, s.missing = s.uncovered+1, s.missing+1
 		default:
 			s.passed, s.waited = s.passed+1, s.waited+wait
@@ -147,4 +162,7 @@ func (s *sender) acknowledge(a ack, now mono.Time) {
 	f.InFlight = len(s.flight) * window.Datagram
 	f.Sample = window.Sample{Sent: d.sent, Arrived: s.net.stamp(d.arrived), RTT: now.Sub(d.sent), Held: a.sent.Sub(d.arrived), Behind: d.behind, Backlogged: true}
 	s.Update(f, now)
+	if s.inner != nil {
+		s.inner.update(f)
+	}
 }

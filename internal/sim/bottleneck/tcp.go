@@ -1,6 +1,7 @@
 package bottleneck
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -49,7 +50,10 @@ func CUBIC() Controller { return &cubic{tcp: newTCP()} }
 func (c *cubic) Update(f window.Feedback, now mono.Time) {
 	c.minRTT = min(c.minRTT, f.RTT)
 	keep := func(share float64) {
-		c.plateau, c.window = c.window, max(share*c.window, 2*segment)
+		early := c.window < c.plateau
+		if c.plateau, c.window = c.window, max(share*c.window, 2*segment); early {
+			c.plateau = (c.plateau + c.window) / 2
+		}
 		c.from, c.reno, c.cut = c.window, c.window, now
 	}
 	switch acked := float64(f.Acked); {
@@ -71,6 +75,24 @@ func (c *cubic) Update(f window.Feedback, now mono.Time) {
 		c.window += acked
 	}
 	c.pace = 2 * c.window / f.RTT.Seconds()
+}
+
+// innerTCP is a connection that heeds the overflows which its tunnel passes on. While there are none it is no limit, and its window is 0.
+type innerTCP struct {
+	tunnel *window.Controller
+	window float64
+	heeded mono.Time
+}
+
+func (t *innerTCP) update(f window.Feedback) {
+	switch overflow := t.tunnel.PassedOn(); {
+	case overflow == 0:
+		t.window = 0
+	case overflow > t.heeded || t.window == 0:
+		t.window, t.heeded = max(0.7*cmp.Or(t.window, float64(f.InFlight+f.Acked)), 2*segment), overflow
+	default:
+		t.window += 0.53 * segment * float64(f.Acked) / t.window
+	}
 }
 
 type bbr struct {
