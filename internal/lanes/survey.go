@@ -132,13 +132,23 @@ func (l *lane) scheduled(flows float64, now mono.Time) schedule.Lane {
 		Path: l.path, Flows: flows, Goodput: l.txRate * (1 - l.loss()), Full: full, Policed: full && !l.isQueued(now),
 		Eased: now.Sub(l.full), Dropped: l.droppedAt,
 	}
-	// A window meets its policer only now and then. In between it may be growing into room that another lane has left.
 	window := l.Window()
-	if limit := 8 * window.Policed(now); limit > 0 {
-		since := now.Sub(l.droppedAt)
-		s.Goodput, s.Policed = min(limit, 2*s.Goodput), since < l.memory() || since.Seconds()*limit < policedBits
-		s.Full = s.Policed
+	if window.InFlight == 0 || window.Rate() == 0 {
+		return s
 	}
+	s.Goodput, s.Prompt = min(8*window.Rate(), 2*s.Goodput), true
+	// A window tells a policer from loss that is the path's own. But it takes a queue that was full when it began for distance.
+	rtt, _ := window.RTT()
+	limit, since := 8*window.Policed(now), now.Sub(l.droppedAt)
+	if limit == 0 || rtt-l.path.RTT.Min > path.StandingQueue {
+		if s.Policed = false; !window.Queued() {
+			s.Eased = max(s.Eased, now.Sub(l.movedAt))
+		}
+		return s
+	}
+	// It meets its policer only now and then. In between it may be growing into room that another lane has left.
+	s.Goodput, s.Policed = min(limit, 2*l.txRate), since < l.memory() || since.Seconds()*limit < policedBits
+	s.Full = s.Policed
 	return s
 }
 
@@ -162,6 +172,9 @@ func (k *driver) follow(plan schedule.Plan, numbers []int, now mono.Time) {
 	}
 	for _, move := range plan.Moves {
 		move.To.InUse = true // two lanes may have changed places
+	}
+	for _, i := range plan.Relieved {
+		k.lanes[numbers[i]].Relieve()
 	}
 	for _, p := range plan.Validate {
 		k.prove(p, path.Trial, now)

@@ -63,8 +63,12 @@ const (
 	// A path's capacity is measured once its lanes have been unchanged for steadyRTTs, and at least minSettle.
 	steadyRTTs = 8
 	minSettle  = 200 * time.Millisecond
+	// promptSettle takes the place of minSettle where windows give the rates.
+	promptSettle = 80 * time.Millisecond
 	// capacityMemory is how long that measure is believed.
 	capacityMemory = 30 * time.Second
+	// policerMemory is the time constant of what a policer was found to allow.
+	policerMemory = 2 * time.Minute
 	// A lane may move moveBurst times, and then once every moveGap.
 	moveBurst = 4
 	moveGap   = 12 * time.Second

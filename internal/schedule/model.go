@@ -65,11 +65,17 @@ func (s *Scheduler) model(lanes []Lane, now mono.Time) *model {
 	s.site = s.sites.at(m.rtt, now)
 	m.prior = max(m.prior, s.site.capacity)
 	s.rtt, s.fastest = m.rtt, m.prior
+	s.prompt = len(m.loaded) > 0 && !slices.ContainsFunc(m.loaded, func(i int) bool { return !lanes[i].Prompt })
 	m.settled = now.Sub(s.changed) > s.settleTime()
 	return m
 }
 
-func (s *Scheduler) settleTime() time.Duration { return max(minSettle, steadyRTTs*s.rtt) }
+func (s *Scheduler) settleTime() time.Duration {
+	if s.prompt {
+		return max(promptSettle, steadyRTTs*s.rtt)
+	}
+	return max(minSettle, steadyRTTs*s.rtt)
+}
 
 func (s *Scheduler) charge(m *model, l Lane, sign float64) {
 	if l.Flows == 0 {
@@ -97,8 +103,17 @@ func (m *model) rivals(c *candidate) float64 {
 	return max(0, 1-m.loads[c.slot].flows) * m.flowsFor(c.waitNow())
 }
 
-// capacity returns what c would carry for us, in bit/s. A path that nothing bounds is hoped to be faster than any yet.
+// capacity returns what c would carry for us, in bit/s. A policer is forgotten by degrees, so the path that met one longest ago is tried first.
 func (m *model) capacity(c *candidate) float64 {
+	most := m.queueCapacity(c)
+	if c.policed == 0 {
+		return most
+	}
+	return min(most, c.allowed+(most-c.allowed)*path.Gain(m.now.Sub(c.policed), policerMemory))
+}
+
+// queueCapacity returns that of c's queue. A path that nothing bounds is hoped to be faster than any yet.
+func (m *model) queueCapacity(c *candidate) float64 {
 	if m.now.Sub(c.measured) < capacityMemory {
 		return c.capacity
 	}
@@ -173,6 +188,9 @@ func (s *Scheduler) forget(failed mono.Time) {
 		if c.measured <= failed {
 			c.measured = 0
 		}
+		if c.policed <= failed && failed.Sub(c.policed) < dropMemory {
+			c.policed = 0
+		}
 	}
 }
 
@@ -184,8 +202,12 @@ func (s *Scheduler) measure(m *model) {
 		l := m.lanes[i]
 		s.site.carried(l.Goodput, m.now)
 		limited := m.long(m.on[i].waitNow()) || l.Full && m.now.Sub(s.changed)-l.Eased > s.settleTime()/2
+		on := m.on[i]
+		if on.allowed = max(on.allowed, l.Goodput); limited && l.Policed {
+			on.allowed, on.policed = m.loads[on.slot].goodput, m.now
+		}
 		for _, c := range s.candidates {
-			if limited && c.shares(m.on[i]) == 1 && (!l.Policed || c == m.on[i]) {
+			if limited && c.shares(on) == 1 && (!l.Policed || c == on) {
 				c.capacity, c.measured = m.loads[c.slot].goodput, m.now
 			}
 		}

@@ -29,6 +29,8 @@ type Lane struct {
 	// Eased is how long ago a Full lane last showed it, and Dropped when it was last found to have lost data.
 	Eased   time.Duration
 	Dropped mono.Time
+	// Prompt says that Goodput is a window's, which follows a change within a few round trips.
+	Prompt bool
 	// Striped says that its transfers take other lanes too. A low Goodput is then no fault of the path, and another lane would add to theirs.
 	Striped bool
 }
@@ -36,6 +38,8 @@ type Lane struct {
 // Plan is what to do. Lanes are named by their place in the list that was given.
 type Plan struct {
 	Moves []Move
+	// Relieved is the lanes whose bottleneck a move may have left.
+	Relieved []int
 	// Validate is paths that a lane may soon want, which first need a full-size probe.
 	Validate []*path.Path
 	// Burst, if it has a path, prepares a move there. The caller tells Sent if it leaves.
@@ -89,6 +93,8 @@ type Scheduler struct {
 	deepest time.Duration
 	// loaded counts the lanes that have transfers.
 	loaded int
+	// prompt says that all of those are Prompt.
+	prompt bool
 
 	began, changed, trained         mono.Time
 	sent, sentAtChange, sentAtTrain uint64
@@ -150,6 +156,7 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 	spare, ready := s.spares(stale, now)
 	turn := s.takeTurn(m)
 	if plan.Moves, plan.Validate = s.moves(m, ready, turn); len(plan.Moves) > 0 {
+		plan.Relieved = slices.DeleteFunc(slices.Clone(m.loaded), func(i int) bool { return !s.relieves(plan.Moves, lanes, i) })
 		spare = slices.DeleteFunc(spare, func(c *candidate) bool { return slices.Contains(m.on, c) })
 	}
 	promising, rate := m.promising(spare)
@@ -193,6 +200,14 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 		}
 	}
 	return plan
+}
+
+// relieves reports whether some moves of lanes may leave more room for one of them. Only their rates hint at which lanes share a policer.
+func (s *Scheduler) relieves(moves []Move, lanes []Lane, lane int) bool {
+	return slices.ContainsFunc(moves, func(move Move) bool {
+		mover := lanes[move.Lane]
+		return s.Shares(mover.Path, lanes[lane].Path) || mover.Policed && price*lanes[lane].Goodput < s.fastest
+	})
 }
 
 // spares returns the candidates that no lane has and that answer well, and those of them that a lane may move to at once.
@@ -304,7 +319,7 @@ func (s *Scheduler) apply(m *model, move Move) {
 	m.on[move.Lane].standing = 0
 	for _, c := range s.candidates {
 		if !m.free(c) {
-			c.measured = 0
+			c.measured, c.policed = 0, 0
 		}
 	}
 	l.Path, m.on[move.Lane] = move.To, s.byPath[move.To]

@@ -21,6 +21,9 @@ type candidate struct {
 	capacity float64
 	measured mono.Time
 	burst    burst
+	// allowed is what a policer let through when it last held a lane back here, at policed. It may act on this port pair alone.
+	allowed float64
+	policed mono.Time
 	// delay is the recent mean of the one-way delays of its small probes. There have been so many samples, the last at sampled.
 	delay   time.Duration
 	samples int
@@ -115,7 +118,7 @@ func (s *Scheduler) Wanted(flows int, now mono.Time) int {
 	}
 	useful, justified := max(pathsPerFlow*flows, pathsPerQueue*queues*min(flows, 1), MinPaths), MinPaths*queues
 	for _, c := range s.candidates {
-		if c.burst.length > 0 { // it has been looked at, so a faster path must be another
+		if c.burst.length > 0 || c.policed != 0 { // it has been looked at, so a faster path must be another
 			useful++
 		}
 	}

@@ -83,6 +83,9 @@ type Controller struct {
 // Rate returns the bytes a second that have lately arrived.
 func (c *Controller) Rate() float64 { return c.rate }
 
+// Queued reports whether a queue on the path is what has just held the leg back.
+func (c *Controller) Queued() bool { return c.full && c.queue.standing >= noise }
+
 // SetConnections says how many TCP connections the leg stands for, which sets its share of a contested path.
 // A connection that is striped over k legs is 1/k on each. A path that nobody contests is filled all the same.
 func (c *Controller) SetConnections(n float64) { c.connections = n }
@@ -222,7 +225,7 @@ func (c *Controller) Inherit(from *Controller, samePath bool, _ mono.Time) {
 	case samePath:
 		*c = *from
 	case from.state == starting && from.recovery == 0: // nothing has held the flow back, and a wait now would end its slow start
-		c.size, c.delays.bare = max(from.size, initialWindow), from.delays.bare
+		c.size, c.delays.bare = from.size, from.delays.bare
 	default:
 		first := min(max(from.allowed(), initialWindow/8), initialWindow) // a flow from a slow path may well find another
 		c.size, c.delays.bare = max(from.rate*from.span(0)/2, first), from.delays.bare

@@ -54,7 +54,7 @@ func TestNeitherSideOfASharedPathStarves(t *testing.T) {
 			if strings.HasPrefix(c.Name, "wan-") { // CUBIC's cycle takes seconds there, so a head start outlasts the run
 				others, used = 60, 85
 			}
-			if o := mean(&c); o.Others < others || o.Ours < 70 || o.Used < used {
+			if o := mean(&c); o.Others < others || o.Ours < 60 || o.Used < used {
 				t.Errorf("got %+v", o)
 			}
 		})

@@ -70,6 +70,8 @@ func (d *delays) age() {
 // pathQueue splits the queue that samples meet into what stands, and what comes and goes with jitter, bursts and pauses.
 type pathQueue struct {
 	latest, standing, ripple time.Duration
+	// draining says that the standing queue has just become much shorter.
+	draining bool
 	// scatter is how far one sample usually is from the last.
 	scatter time.Duration
 	// fell is the most that the standing queue has been below opening, its length as the epoch began.
@@ -90,7 +92,8 @@ func (q *pathQueue) add(queue, fell time.Duration) {
 func (q *pathQueue) endRound(r *round) {
 	mean := r.mean()
 	margin := 2 * q.scatter / time.Duration(r.samples) // the mean of a few samples may be low by luck
-	q.standing = max(0, r.shortest-q.floor.record(mean+margin))
+	standing := max(0, r.shortest-q.floor.record(mean+margin))
+	q.standing, q.draining = standing, standing < q.standing*7/8
 	q.fell = max(q.fell, q.opening-q.standing)
 	q.ripple += (mean - q.standing - q.ripple) / 4
 }

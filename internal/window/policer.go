@@ -38,6 +38,14 @@ func (c *Controller) Policed(now mono.Time) float64 {
 	return float64(c.policer.acked-from.acked) / now.Sub(from.at).Seconds()
 }
 
+// Relieve says that other traffic may have left the leg's bottleneck. With no queue to show that, TCP's growth could take a minute to.
+func (c *Controller) Relieve() {
+	if c.state == policed {
+		c.state, c.wary, c.best = steady, 2*policedRounds, c.rate
+		c.fair = newCubic(c.size / 2) // so that it keeps what it finds
+	}
+}
+
 func (c *Controller) becomePoliced() {
 	c.state, c.policer.depth = policed, c.round.longest
 	plateau := c.size

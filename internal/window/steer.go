@@ -5,21 +5,22 @@ import (
 	"time"
 )
 
-// overflowed reports whether the round's losses or marks are congestion's. Beside a TCP or a limit that gives no warning, it
-// takes less: one loss from a queue, or two where there is no queue to tell by.
+// overflowed reports whether the round's losses or marks are congestion's. It takes the least where congestion is
+// likely, or where a wrong guess costs little.
 func (c *Controller) overflowed() bool {
-	r := &c.round
+	r, b := &c.round, &c.background
+	queued, many := r.total.lost > r.calm.lost, r.total.lost > b.chance(b.lost, r.total.all)
 	switch {
-	case r.marked || c.background.exceededBy(r.total):
+	case r.marked || b.exceededBy(r.total):
 		return true
-	case c.state < competing && c.wary == 0:
-		return false
-	}
-	queued := r.total.lost > r.calm.lost
-	if queued && c.state >= competing && !c.background.hides(c.size) {
+	case c.state >= competing && queued && !b.hides(c.size):
 		return true
+	case c.size < 2*crowded:
+		return many
+	case c.state == starting:
+		return many && r.total.share() > 1-gentleBeta
 	}
-	return (queued || !c.policer.queues) && r.total.lost > c.background.chance(c.background.lost, r.total.all)
+	return many && (c.state >= competing || c.wary > 0) && (queued || !c.policer.queues)
 }
 
 // backOff answers an overflow in a round that used so much of the window.
@@ -27,7 +28,8 @@ func (c *Controller) backOff(carried, used float64) {
 	r := &c.round
 	arrived := c.size * max(1-r.total.share()*(1-1/max(r.total.runs, 1)), 0.25) // one run says nothing of the overload
 	c.growth, c.overflowing = minGrowth, overflowEpochs
-	if c.background.exceededBy(r.total) {
+	proved := c.background.exceededBy(r.total)
+	if proved {
 		c.policer.queues = r.mean()-c.queue.floor.value() > 2*noise
 	}
 	if c.state == transparent {
@@ -66,7 +68,7 @@ func (c *Controller) backOff(carried, used float64) {
 	case r.total.share() > 1-gentleBeta:
 		c.size *= gentleBeta
 	}
-	if unwarned {
+	if unwarned && (proved || r.marked || c.wary > 0 || used < 2*crowded) {
 		c.wary = policedRounds
 	}
 }
@@ -91,7 +93,7 @@ func (c *Controller) steer(carried, used float64, took time.Duration) {
 		c.followDelay(carried)
 		// To yield further would tell no more, and the wait at the sender would cost TCP its own window.
 		c.size = max(c.size, min(used, c.fair.size, c.best/2*c.span(queue)))
-		if c.squeezed++; queue < noise || carried > squeezedShare*c.best && c.size > 4*minWindow {
+		if c.squeezed++; !c.contested() || c.queue.draining || carried > squeezedShare*c.best && c.size > 4*minWindow {
 			c.squeezed = 0
 		}
 		if c.squeezed >= squeezedRounds {
@@ -111,6 +113,11 @@ func (c *Controller) steer(carried, used float64, took time.Duration) {
 			c.state = steady
 		}
 	}
+}
+
+// contested reports whether the queue is one that legs like this one would not keep by themselves.
+func (c *Controller) contested() bool {
+	return c.queue.standing >= 2*target || c.queue.standing >= noise && c.overflowing > 0
 }
 
 // matchTCP grows the window that the leg may compete with.
