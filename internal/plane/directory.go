@@ -27,7 +27,7 @@ type peer struct {
 
 // directory says which tunnel carries data to each overlay address, and has their gates.
 type directory struct {
-	// version rises when any answer may have changed, so that flows can cache theirs.
+	// A flow keeps its answer until version rises, or its tunnel ceases to be primary. So peers that come and go do not disturb the others' flows.
 	version atomic.Uint32
 	// running is when this process was last seen to run, and paused is the time.Duration of all its pauses.
 	running instant
@@ -72,6 +72,7 @@ func (d *directory) leave(t *Tunnel) bool {
 	defer d.mu.Unlock()
 	if t.peer.primary == t {
 		d.demote(t.peer)
+		d.reconsiderStandIns(t)
 		t.peer.pacer.migrate(0, t.Path())
 	}
 	if t.peer.tunnels--; t.peer.tunnels == 0 {
@@ -93,7 +94,20 @@ func (d *directory) demote(pr *peer) {
 	}
 	pr.primary = nil
 	old.primary.Store(false)
-	d.version.Add(1)
+}
+
+// reconsiderStandIns takes a primary that comes or goes. If it is a gateway's, flows may move between the other gateways too.
+func (d *directory) reconsiderStandIns(t *Tunnel) {
+	if slices.ContainsFunc(t.addrs, t.plane.routes.Load().SharesRoute) {
+		d.version.Add(1)
+	}
+}
+
+// dropStaleRoute precedes each use of what the directory has told f.
+func (f *flow) dropStaleRoute() {
+	if f.tunnel == nil || !f.tunnel.Primary() {
+		f.version, f.passed = 0, 0
+	}
 }
 
 func (d *directory) size() (peers, waiting int) {
@@ -124,17 +138,20 @@ func (d *directory) promote(t *Tunnel) (awaited bool) {
 		return false
 	}
 	d.demote(t.peer)
+	d.reconsiderStandIns(t)
 	t.peer.primary = t
 	t.peer.pacer.migrate(t.serial, t.Path())
 	t.primary.Store(true)
 	for _, addr := range t.addrs {
+		if d.primaries[addr] != nil { // another peer's certificate has it too
+			d.version.Add(1)
+		}
 		d.primaries[addr] = t
 		if g := d.gates[addr]; g != nil {
 			g.asked, g.again, g.hedged, awaited = 0, 0, false, true
 			d.watched.Add(g, &g.listed)
 		}
 	}
-	d.version.Add(1)
 	return awaited
 }
 

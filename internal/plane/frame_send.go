@@ -102,6 +102,7 @@ func (w *writer) frameOnLane(r *Relay, remote wire.Index, channel uint8, datagra
 
 // hopFor returns the tunnel that a channel of r is to take. That is the peer's primary, as for any flow, even while the entry has yet to move there.
 func (f *flow) hopFor(r *Relay, now mono.Time) *Tunnel {
+	f.dropStaleRoute()
 	peers, t := &r.hop.plane.peers, f.tunnel
 	if version := peers.version.Load(); t == nil || f.version != version || t.Path().Relay != nil {
 		if t = peers.primary(r.hop.addrs[0]); t != nil && t != f.tunnel && f.awaitsLanes(t, now) {

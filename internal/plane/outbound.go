@@ -167,6 +167,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	}
 	key := q.fragments.flowOf(&it.Info)
 	f := q.flowOf(&key)
+	f.dropStaleRoute()
 	t, routed, version := f.tunnel, f.version, o.plane.peers.version.Load()
 	if f.passed != version && !o.pastGate() {
 		if t = o.route(q, f, it, &key, b, now); t == nil {

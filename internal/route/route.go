@@ -20,13 +20,15 @@ type Table struct {
 	ignored       []netip.Addr
 	dropMulticast bool
 	routes        bart.Table[*gateways]
+	// sharing has the gateways of the routes that have several.
+	sharing map[netip.Addr]bool
 }
 
 // New builds the table of a host whose certificate lists the given networks.
 // system holds the routes adopted from the kernel's table. Of routes with equal
 // prefixes the last wins, and the system's come after the configured ones.
 func New(networks []netip.Prefix, tun config.Tun, system []config.UnsafeRoute) *Table {
-	t := &Table{overlay: slices.Clone(networks), dropMulticast: tun.DropMulticast}
+	t := &Table{overlay: slices.Clone(networks), dropMulticast: tun.DropMulticast, sharing: map[netip.Addr]bool{}}
 	for _, n := range networks {
 		t.ignored = append(t.ignored, n.Addr())
 		// A /31 has two hosts and no broadcast address (RFC 3021).
@@ -37,6 +39,9 @@ func New(networks []netip.Prefix, tun config.Tun, system []config.UnsafeRoute) *
 	for _, r := range slices.Concat(tun.UnsafeRoutes, system) {
 		if len(r.Via) > 0 {
 			t.routes.Insert(r.Prefix, newGateways(r.Via))
+		}
+		for _, g := range r.Via {
+			t.sharing[g.Addr] = t.sharing[g.Addr] || len(r.Via) > 1
 		}
 	}
 	return t
@@ -63,6 +68,9 @@ func (t *Table) Lookup(f *packet.Flow) (via netip.Addr, others []netip.Addr, ok 
 	via, others = g.pick(f)
 	return via, others, true
 }
+
+// SharesRoute reports whether a peer is one of several gateways of some route.
+func (t *Table) SharesRoute(peer netip.Addr) bool { return t.sharing[peer] }
 
 // Ignores reports whether f goes to this host's own address, or is a broadcast
 // or multicast that the configuration drops. Lookup fails for such a flow, but
