@@ -91,6 +91,9 @@ func (o *Outbound) forward(it *item, f *flow, now mono.Time) {
 		o.assign(it, f)
 		return
 	}
+	if last := len(o.filled) - 1; last < 0 || o.filled[last].Stream != f.stream {
+		o.filled = append(o.filled, filledStream{f.stream, &f.tunnel.peer.streams})
+	}
 	o.touchStripe(f)
 	if it.SliceSegment() != 0 {
 		o.push(f, o.pages.record(&it.Super), it.Segments(), now)

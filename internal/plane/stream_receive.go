@@ -76,9 +76,12 @@ func (in *Inbound) takeChunks(now mono.Time) {
 	}
 	if !in.enterStream(r.lane.tunnel, generation, int(count), now) {
 		if r.lane.tunnel.Ranked() { // or they may yet be of use when they come again
-			r.acks.Refuse(generation, now)
+			r.acks.Needless(generation, wire.Refused, now)
 		}
 		return
+	}
+	if reached := in.stream.Reached(); d.chunk.Offset() < reached {
+		r.acks.Needless(generation, reached, now)
 	}
 	inTurn, ok := in.stream.Arrive(d.chunk.Offset(), d.body, marked)
 	if !ok {

@@ -30,7 +30,14 @@ type legWindow struct {
 type streamWriter struct {
 	// touched has the legs that may have something to send.
 	touched []*legWindow
+	filled  []filledStream
 	planned []plannedBatch
+}
+
+// filledStream is one that a thread has pushed packets to, and has yet to offer.
+type filledStream struct {
+	*repair.Stream
+	of *peerStreams
 }
 
 // plannedBatch is chunks that have their sequence numbers.
@@ -74,6 +81,13 @@ func (w *writer) touch(lw *legWindow) {
 
 // planStreams gives what the touched legs may send its sequence numbers. sendStreams must follow.
 func (w *writer) planStreams() {
+	for _, s := range w.filled {
+		s.of.mu.Lock()
+		s.Offer()
+		s.of.mu.Unlock()
+	}
+	clear(w.filled)
+	w.filled = w.filled[:0]
 	for _, lw := range w.touched {
 		lw.streams().mu.Lock()
 		w.plan(lw, w.io.Now())

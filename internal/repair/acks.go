@@ -21,7 +21,8 @@ type Acks struct {
 	newest  uint64
 	arrived mono.Time
 	marked  uint16
-	refused uint64
+	// stream and reached are as in the next wire.Ack.
+	stream, reached uint64
 	// breaks counts the datagrams that have come out of sequence since the last Ack, which was sent at sent.
 	breaks    int
 	sent, due mono.Time // due is 0 if none is
@@ -45,9 +46,9 @@ func (a *Acks) Chunks(from, to uint64, marked, asks bool, stamp, now mono.Time) 
 	a.by(now.Add(2*ackGrid) - now%mono.Time(ackGrid))
 }
 
-// Refuse tells the sender to end a stream.
-func (a *Acks) Refuse(stream uint64, now mono.Time) {
-	a.refused = stream
+// Needless tells the sender to send nothing of a stream below an offset, which may be wire.Refused.
+func (a *Acks) Needless(stream, reached uint64, now mono.Time) {
+	a.stream, a.reached = stream, reached
 	a.by(max(now, a.sent.Add(gapAckSpacing)))
 }
 
@@ -78,8 +79,8 @@ func (a *Acks) Crowded() bool { return a.breaks >= wire.MaxAckRanges/3 }
 func (a *Acks) Append(b []byte, lane uint8, leg uint16, now mono.Time) []byte {
 	ack := wire.Ack{
 		Lane: lane, Leg: leg, Newest: uint32(a.newest), Arrived: int64(a.arrived), Held: max(0, now.Sub(a.arrived)),
-		Marked: a.marked, Refused: a.refused, Ranges: a.came,
+		Marked: a.marked, Stream: a.stream, Reached: a.reached, Ranges: a.came,
 	}
-	a.refused, a.breaks, a.sent, a.due = 0, 0, now, 0
+	a.stream, a.reached, a.breaks, a.sent, a.due = 0, 0, 0, now, 0
 	return ack.Append(b)
 }

@@ -25,5 +25,12 @@ func (q *fifo[T]) pop() (item T) {
 	return item
 }
 
+func (q *fifo[T]) popLast() (item T) {
+	last := len(q.items) - 1
+	item, q.items[last] = q.items[last], item
+	q.items = q.items[:last]
+	return item
+}
+
 // keep shortens the queue to what slices.DeleteFunc has left of all.
 func (q *fifo[T]) keep(left []T) { q.items = q.items[:q.head+len(left)] }

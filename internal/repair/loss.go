@@ -82,10 +82,10 @@ func (g *gaps) sift(list *[]gap, acked ranges, now mono.Time, came func(flight))
 
 // Acknowledge takes an Ack for l, which may be old or untrue. Plan must follow.
 func (l *Leg) Acknowledge(a *wire.Ack, now mono.Time) {
-	if a.Refused != 0 {
+	if a.Stream != 0 {
 		for _, s := range l.Streams() {
-			if s.ID == a.Refused {
-				s.End()
+			if s.ID == a.Stream {
+				s.reach(a.Reached, now)
 			}
 		}
 	}
@@ -129,6 +129,16 @@ func (l *Leg) Acknowledge(a *wire.Ack, now mono.Time) {
 	if news.Lost = l.expireGaps(now); news != (window.Feedback{}) {
 		news.InFlight = l.inFlight
 		l.Window.Update(news, now)
+	}
+}
+
+// reach takes the receiver's word for how far s has come. A path that dies takes the Acks of half a flight with it,
+// and to send those bytes again would take a much slower path seconds, in which TCP would get nothing.
+func (s *Stream) reach(offset uint64, now mono.Time) {
+	if offset == wire.Refused {
+		s.End()
+	} else if s.oldest() < offset && offset <= s.end {
+		s.acknowledge(s.oldest(), offset, now)
 	}
 }
 

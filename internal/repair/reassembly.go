@@ -49,6 +49,9 @@ type Reassembly struct {
 // Ended reports whether the stream is refused.
 func (r *Reassembly) Ended() bool { return r.ended }
 
+// Reached returns the offset of the first byte that has not come.
+func (r *Reassembly) Reached() uint64 { return r.next }
+
 // End drops what is held, and refuses the rest.
 func (r *Reassembly) End() {
 	for r.ended = true; r.held.len() > 0; {

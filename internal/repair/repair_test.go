@@ -18,9 +18,9 @@ import (
 
 const ms = time.Millisecond
 
-func record(size int) Record {
+func record(seq, size int) Record {
 	var s offload.Super
-	segment := packettest.Segment{Flags: packet.ACK, Payload: make([]byte, size)}
+	segment := packettest.Segment{Seq: uint32(seq), Flags: packet.ACK, Payload: make([]byte, size)}
 	if err := s.Parse(offloadtest.Super(packettest.TCP(netip.MustParseAddrPort("10.0.0.1:1"), netip.MustParseAddrPort("10.0.0.2:2"), segment), 1300)); err != nil {
 		panic(err)
 	}
@@ -42,9 +42,10 @@ func newLink() *link {
 
 func (l *link) stream(id uint64, records, size int) *Stream {
 	s := NewStream(id, 0, &l.share, &l.Leg)
-	for range records {
-		s.Push(record(size), l.now)
+	for i := range records {
+		s.Push(record(i*size, size), l.now)
 	}
+	s.Offer()
 	return s
 }
 
@@ -152,7 +153,7 @@ func TestRangesAgreeWithABitmap(t *testing.T) {
 // Whatever a peer acknowledges, the flight's size stays true, and all memory comes back.
 func FuzzAcknowledge(f *testing.F) {
 	f.Add((&wire.Ack{Newest: 9, Arrived: 1, Ranges: []wire.Range{{From: 1, To: 4}, {From: 6, To: 10}}}).Append(nil),
-		(&wire.Ack{Newest: 20, Arrived: -1 << 63, Held: time.Hour, Refused: 2, Ranges: []wire.Range{{From: 0, To: 1 << 31}}}).Append(nil))
+		(&wire.Ack{Newest: 20, Arrived: -1 << 63, Held: time.Hour, Stream: 2, Reached: wire.Refused, Ranges: []wire.Range{{From: 0, To: 1 << 31}}}).Append(nil))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		l := newLink()
 		streams := []*Stream{l.stream(1, 4, 30000), l.stream(2, 20, 2000)}
@@ -202,9 +203,9 @@ func FuzzReassembly(f *testing.F) {
 
 // A stream's payload is the same however it is cut.
 func FuzzReader(f *testing.F) {
-	finished := slices.Clone(record(100).bytes)
+	finished := slices.Clone(record(0, 100).bytes)
 	finished[2], finished[3] = 0, 0
-	f.Add(slices.Concat(record(3000).bytes, finished, record(1400).bytes), uint8(6))
+	f.Add(slices.Concat(record(0, 3000).bytes, finished, record(0, 1400).bytes), uint8(6))
 	f.Fuzz(func(t *testing.T, stream []byte, size uint8) {
 		read := func(size int) (got []byte) {
 			var r Reader

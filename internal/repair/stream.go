@@ -20,8 +20,11 @@ type Record struct {
 	segments int
 	width    int   // the length of its longest segment
 	ecn      uint8 // as it was read
-	queued   mono.Time
-	offset   uint64 // set when its first byte is sent
+	// TCP's sequence numbers run from first up to next. A retry begins below the end of the packet before it.
+	first, next uint32
+	retry       bool
+	queued      mono.Time
+	offset      uint64 // set when its first byte is sent
 }
 
 // Copy makes a Record of p, which is s's packet or one cut from it. The segment size is as in a wire.PayloadHead.
@@ -42,6 +45,7 @@ func newRecord(s *offload.Super, b *Buffer, bytes []byte, segment int) Record {
 	binary.BigEndian.PutUint16(bytes, uint16(len(p)))
 	binary.BigEndian.PutUint16(bytes[2:], uint16(segment))
 	r := Record{buffer: b, bytes: bytes, segments: 1, width: s.SegmentLen(), ecn: packet.ECN(p)}
+	r.first, r.next = s.Sequence()
 	if segment != 0 {
 		r.segments = s.Segments()
 	}
@@ -71,12 +75,15 @@ type Stream struct {
 	waiting      fifo[Record]
 	waitingBytes int
 	queue        window.Queue
+	next         uint32 // as in the last Record that was pushed
 
 	// kept has the records with offsets, from the first that is not wholly acknowledged. They end at end.
 	kept fifo[Record]
 	end  uint64
 	// Each byte below end is in one of these, or in flight.
 	acked, lost, unsent ranges
+	// advanced is when its oldest byte was last acknowledged, or it ceased to be empty.
+	advanced mono.Time
 }
 
 // NewStream returns an empty stream on a leg.
@@ -86,9 +93,21 @@ func NewStream(id uint64, wait wire.Wait, share *Share, leg *Leg) *Stream {
 	return s
 }
 
-// Push takes r, and returns false if it has dropped it.
+// Push takes r, and returns false if it has dropped it. Offer must follow.
+//
+// A full queue drops the packet before r. The newest always arrives, so that TCP learns of the others' loss without a timeout.
+// A retry is spared too. The receiving program reads nothing without it, and each further try would wait out the queue again.
 func (s *Stream) Push(r Record, now mono.Time) bool {
-	if s.Ended() || !s.hasRoom() || !s.share.take(len(r.buffer.Bytes)) {
+	r.retry, s.next = int32(r.first-s.next) < 0, r.next
+	if s.Empty() {
+		s.advanced = now
+	}
+	if n := s.waiting.len(); !s.hasRoom() && !s.waiting.all()[n-1].retry {
+		last := s.waiting.popLast()
+		s.waitingBytes -= len(last.bytes)
+		s.drop(last)
+	}
+	if s.Ended() || !s.share.take(len(r.buffer.Bytes)) {
 		r.buffer.Release()
 		return false
 	}
@@ -96,23 +115,26 @@ func (s *Stream) Push(r Record, now mono.Time) bool {
 	s.waiting.push(r)
 	s.waitingBytes += len(r.bytes)
 	s.part = s.waitingBytes / len(s.subflows)
+	return true
+}
+
+// Offer gives s a turn on its legs. Until then other threads' plans leave its new packets to the one that has them in its cache.
+func (s *Stream) Offer() {
 	for _, sub := range s.subflows {
 		sub.Leg.enlist(sub)
 	}
-	return true
 }
 
 // Empty reports whether all that it took has been acknowledged or dropped.
 func (s *Stream) Empty() bool { return s.waiting.len()+s.kept.len() == 0 }
 
-// Stalled returns by how much its oldest packet has outstayed the longest wait for the window.
+// Stalled returns for how long s has not advanced, beyond the longest wait for the window.
+// Age alone is no reason to give up: TCP would have to send the same bytes over the same path, after a timeout.
 func (s *Stream) Stalled(now mono.Time) time.Duration {
-	for _, records := range [...]*fifo[Record]{&s.kept, &s.waiting} {
-		if records.len() > 0 {
-			return now.Sub(records.first().queued) - s.maxWait()
-		}
+	if s.Empty() {
+		return 0
 	}
-	return 0
+	return now.Sub(s.advanced) - s.maxWait()
 }
 
 // Ended may be called from any goroutine.
@@ -122,14 +144,17 @@ func (s *Stream) Ended() bool { return s.ended.Load() }
 func (s *Stream) End() {
 	s.ended.Store(true)
 	for s.waiting.len() > 0 {
-		r := s.waiting.pop()
-		s.first().counts.Dropped += r.segments
-		s.release(r)
+		s.drop(s.waiting.pop())
 	}
 	for s.kept.len() > 0 {
 		s.release(s.kept.pop())
 	}
 	s.waitingBytes, s.acked, s.lost, s.unsent = 0, nil, nil, nil
+}
+
+func (s *Stream) drop(r Record) {
+	s.first().counts.Dropped += r.segments
+	s.release(r)
 }
 
 func (s *Stream) release(r Record) {
@@ -142,6 +167,9 @@ func (s *Stream) hasWork() bool { return len(s.lost)+len(s.unsent)+s.waiting.len
 func (s *Stream) acknowledge(from, to uint64, now mono.Time) {
 	if s.Ended() {
 		return
+	}
+	if from <= s.oldest() && s.oldest() < to {
+		s.advanced = now
 	}
 	s.acked.add(from, to)
 	s.lost.remove(from, to)
@@ -182,18 +210,9 @@ func (s *Stream) stride(mtu int) int {
 	return min(s.width, mtu) - wire.ChunkHeaderLen
 }
 
-// outdated reports whether its repairs are old, and many for its leg, as after a failover to a much slower path.
-// TCP has timed out by then, and will send the same data again behind them.
-func (s *Stream) outdated(now mono.Time) bool {
-	return len(s.lost) > 0 && now.Sub(s.kept.first().queued) > s.maxWait() && s.end-s.oldest() > uint64(4*s.window()+2*wire.MaxGSOBytes)
-}
-
 // take adds to b a Burst of up to so many datagrams for a subflow, repairs first. If there is nothing for it, it
 // returns nil, and when its Hold will have let a packet go, or else mono.Never.
 func (s *Stream) take(b *Batch, sub *subflow, datagrams, stride int, now mono.Time) (*Burst, mono.Time) {
-	if s.outdated(now) {
-		s.End()
-	}
 	limit := uint64(datagrams * stride)
 	run, ahead := s.lost.skip(sub.ahead())
 	if run.From < run.To {
@@ -229,11 +248,10 @@ func (s *Stream) dequeue(sub *subflow, now mono.Time) {
 	s.waitingBytes -= len(r.bytes)
 	// A packet that will arrive no later than it would have by an idle leg has met no congestion.
 	waited := now.Sub(r.queued) + sub.Lag - s.maxLag
-	signal := s.queue.Signals(w, waited, len(r.bytes), s.waitingBytes, now)
-	// The last packet is spared, since its arrival tells TCP of the others' loss.
-	if stale := waited > w.MaxWait() && s.waitingBytes > 0; stale || signal && r.ecn == packet.NotECT {
-		sub.Leg.counts.Dropped += r.segments
-		s.release(r)
+	signal := !r.retry && s.queue.Signals(w, waited, len(r.bytes), s.waitingBytes, now)
+	stale := waited > w.MaxWait() && s.waitingBytes > 0 && (!r.retry || waited > 2*Lifetime)
+	if stale || signal && r.ecn == packet.NotECT {
+		s.drop(r)
 		return
 	}
 	if signal {

@@ -151,11 +151,3 @@ func (s *Stream) hasRoom() bool {
 
 // maxWait returns the longest that a packet is worth keeping.
 func (s *Stream) maxWait() time.Duration { return s.first().Window.MaxWait() + 2*s.maxLag }
-
-// window returns the sum of its legs'.
-func (s *Stream) window() (bytes int) {
-	for _, sub := range s.subflows {
-		bytes += sub.Leg.Window.Window()
-	}
-	return bytes
-}

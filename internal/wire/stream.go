@@ -54,6 +54,8 @@ const (
 	MaxAckDelay = 10 * time.Millisecond
 	// MaxAckRanges keeps an Ack inside the narrowest path.
 	MaxAckRanges = 48
+	// Refused, as an Ack's Reached, says that the receiver takes no more of the stream.
+	Refused = 1<<64 - 1
 )
 
 // Range is the numbers from From up to, but without, To.
@@ -69,8 +71,8 @@ type Ack struct {
 	Held    time.Duration
 	// Marked counts the leg's chunks that a router has marked with CE, modulo 2^16.
 	Marked uint16
-	// Refused, unless 0, is a stream that the receiver takes no more of.
-	Refused uint64
+	// Stream, unless 0, is one of which a needless chunk has come. The receiver has all its bytes below Reached, or that is Refused.
+	Stream, Reached uint64
 	// Ranges has the highest sequence numbers that have come, in ascending order. None is empty, and no two touch.
 	Ranges []Range
 }
@@ -81,8 +83,8 @@ var errAck = errors.New("acknowledgement has no such lane, or its ranges are out
 func (a *Ack) Append(b []byte) []byte {
 	be := binary.BigEndian
 	b = be.AppendUint64(be.AppendUint32(be.AppendUint16(append(b, a.Lane), a.Leg), a.Newest), uint64(a.Arrived))
-	b = be.AppendUint64(be.AppendUint16(be.AppendUint32(b, uint32(a.Held.Microseconds())), a.Marked), a.Refused)
-	b = append(b, uint8(len(a.Ranges)))
+	b = be.AppendUint64(be.AppendUint16(be.AppendUint32(b, uint32(a.Held.Microseconds())), a.Marked), a.Stream)
+	b = append(be.AppendUint64(b, a.Reached), uint8(len(a.Ranges)))
 	for _, r := range a.Ranges {
 		b = be.AppendUint32(be.AppendUint32(b, uint32(r.From)), uint32(r.To))
 	}
@@ -92,7 +94,7 @@ func (a *Ack) Append(b []byte) []byte {
 // Parse reads the body of a PayloadAck, into the room that a.Ranges has.
 func (a *Ack) Parse(b []byte) error {
 	c := cursor{rest: b}
-	*a = Ack{c.u8(), c.u16(), c.u32(), int64(c.u64()), time.Duration(c.u32()) * time.Microsecond, c.u16(), c.u64(), a.Ranges[:0]}
+	*a = Ack{c.u8(), c.u16(), c.u32(), int64(c.u64()), time.Duration(c.u32()) * time.Microsecond, c.u16(), c.u64(), c.u64(), a.Ranges[:0]}
 	n := int(c.u8())
 	if c.short || len(c.rest) < 8*n {
 		return ErrShortLaneMessage

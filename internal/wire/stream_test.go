@@ -7,10 +7,10 @@ import (
 	"time"
 )
 
-var sampleAck = Ack{Lane: 2, Leg: 8, Newest: 9, Arrived: 1000, Held: 5 * time.Microsecond, Marked: 1, Refused: 6, Ranges: []Range{{0, 4}, {5, 10}}}
+var sampleAck = Ack{Lane: 2, Leg: 8, Newest: 9, Arrived: 1000, Held: 5 * time.Microsecond, Marked: 1, Stream: 6, Reached: 7, Ranges: []Range{{0, 4}, {5, 10}}}
 
 func TestStreamVectors(t *testing.T) {
-	const want = "0200080000000900000000000003e80000000500010000000000000006020000000000000004000000050000000a"
+	const want = "0200080000000900000000000003e800000005000100000000000000060000000000000007020000000000000004000000050000000a"
 	if got := hex.EncodeToString(sampleAck.Append(nil)); got != want {
 		t.Errorf("the Ack is %s", got)
 	}
