@@ -337,6 +337,8 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 	}
 	leg := t.legOf(f.chooseLane(t, now)).classOf(it, f.place.Heavy(), now)
 	if f.stream != nil {
+		o.applyInput() // as it may end, with what it has queued
+		o.lockStreams(nil)
 		if f.moveStream(leg, now) {
 			f.reviewFloor(key, now)
 			f.spreadStream(now)

@@ -81,7 +81,7 @@ func (s *sender) worn() bool { return s.next.Load() >= RekeyPackets || s.bytes.L
 
 // writer is one thread's means of sending.
 type writer struct {
-	// Spin, if set, is one step of a wait for the turn to send, and reports whether to go on.
+	// Spin, if set, is one step of a wait for a lock or the turn to send, and reports whether to go on.
 	// A batch whose turn has not come is left for another thread, whose cache does not have it.
 	Spin func(since mono.Time) bool
 
@@ -123,12 +123,21 @@ func (w *writer) submit(s *sender, c *sendBatch, now mono.Time) {
 	s.bytes.Add(uint64(len(c.data)))
 	s.lane.tunnel.spoke.touch(now)
 	w.now = now
-	if w.Spin != nil && !s.line.Due(c.first) {
-		for since := w.io.Now(); !s.line.Due(c.first) && w.Spin(since); {
-			continue
+	w.spinUntil(func() bool { return s.line.Due(c.first) })
+	s.line.Add(c.first, uint64(c.count), c, w)
+}
+
+// spinUntil reports whether done did before Spin gave up.
+func (w *writer) spinUntil(done func() bool) bool {
+	if ok := done(); ok || w.Spin == nil {
+		return ok
+	}
+	for since := w.io.Now(); w.Spin(since); {
+		if done() {
+			return true
 		}
 	}
-	s.line.Add(c.first, uint64(c.count), c, w)
+	return false
 }
 
 // awaitRoom keeps sealing from running ahead of sending. The caller must hold no reservation.

@@ -53,22 +53,17 @@ func (ps *peerStreams) setAwaiting(lw *legWindow, awaits bool) {
 
 // heardAck takes an Ack. What that makes room for is sent at the end of Commit.
 func (in *Inbound) heardAck(d *datagram, now mono.Time) {
-	t := d.rx.lane.tunnel
-	if in.ack.Parse(d.body) != nil {
+	t, a := d.rx.lane.tunnel, in.input.nextAck()
+	if a.Parse(d.body) != nil {
 		t.dropData(DropInMalformed, 1, now)
 		return
 	}
 	l := d.rx.lane // which may be closed, and no longer among t's
-	if l.number != int(in.ack.Lane) {
-		if l = t.Lane(int(in.ack.Lane)); l == nil {
+	if l.number != int(a.Lane) {
+		if l = t.Lane(int(a.Lane)); l == nil {
 			return
 		}
 	}
-	t.peer.streams.mu.Lock()
-	defer t.peer.streams.mu.Unlock()
-	if lw := t.peer.streams.awaiting[legName{l, in.ack.Leg}]; lw != nil {
-		lw.planning = true
-		lw.Acknowledge(&in.ack, now)
-		in.touch(lw)
-	}
+	a.lane, a.at = l, now
+	in.input.acks = append(in.input.acks, *a)
 }

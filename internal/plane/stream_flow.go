@@ -91,9 +91,6 @@ func (o *Outbound) forward(it *item, f *flow, now mono.Time) {
 		o.assign(it, f)
 		return
 	}
-	if last := len(o.filled) - 1; last < 0 || o.filled[last].Stream != f.stream {
-		o.filled = append(o.filled, filledStream{f.stream, &f.tunnel.peer.streams})
-	}
 	o.touchStripe(f)
 	if it.SliceSegment() != 0 {
 		o.push(f, o.pages.record(&it.Super), it.Segments(), now)
@@ -106,10 +103,5 @@ func (o *Outbound) forward(it *item, f *flow, now mono.Time) {
 }
 
 func (o *Outbound) push(f *flow, r repair.Record, segments int, now mono.Time) {
-	streams := &f.tunnel.peer.streams
-	streams.mu.Lock()
-	defer streams.mu.Unlock()
-	if !f.stream.Push(r, now) {
-		o.plane.drop(DropWindowQueue, segments)
-	}
+	o.input.records = append(o.input.records, readRecord{r, f.stream, &f.tunnel.peer.streams, segments, now})
 }

@@ -23,7 +23,6 @@ type streamReader struct {
 	// gathered has their pieces that came in parts. It grows by copying, which leaves earlier ones where they are.
 	gathered []byte
 
-	ack     wire.Ack
 	ackBody []byte
 }
 

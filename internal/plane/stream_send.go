@@ -30,14 +30,8 @@ type legWindow struct {
 type streamWriter struct {
 	// touched has the legs that may have something to send.
 	touched []*legWindow
-	filled  []filledStream
+	input   streamInput
 	planned []plannedBatch
-}
-
-// filledStream is one that a thread has pushed packets to, and has yet to offer.
-type filledStream struct {
-	*repair.Stream
-	of *peerStreams
 }
 
 // plannedBatch is chunks that have their sequence numbers.
@@ -81,18 +75,12 @@ func (w *writer) touch(lw *legWindow) {
 
 // planStreams gives what the touched legs may send its sequence numbers. sendStreams must follow.
 func (w *writer) planStreams() {
-	for _, s := range w.filled {
-		s.of.mu.Lock()
-		s.Offer()
-		s.of.mu.Unlock()
-	}
-	clear(w.filled)
-	w.filled = w.filled[:0]
+	w.applyInput()
 	for _, lw := range w.touched {
-		lw.streams().mu.Lock()
+		w.lockStreams(lw.streams())
 		w.plan(lw, w.io.Now())
-		lw.streams().mu.Unlock()
 	}
+	w.lockStreams(nil)
 	clear(w.touched)
 	w.touched = w.touched[:0]
 }

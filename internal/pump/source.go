@@ -202,7 +202,9 @@ func (pm *pump) takeBatch() *batch {
 	defer pm.spareMu.Unlock()
 	last := len(pm.spare) - 1
 	if last < 0 {
-		return &batch{reader: udp.NewReader(readSlots), in: pm.plane.NewInbound(pm.plane.NewIO())}
+		in := pm.plane.NewInbound(pm.plane.NewIO())
+		in.Spin = pm.cpuBudget.spin
+		return &batch{reader: udp.NewReader(readSlots), in: in}
 	}
 	b := pm.spare[last]
 	pm.spare = pm.spare[:last]

@@ -45,7 +45,6 @@ func (l *link) stream(id uint64, records, size int) *Stream {
 	for i := range records {
 		s.Push(record(i*size, size), l.now)
 	}
-	s.Offer()
 	return s
 }
 

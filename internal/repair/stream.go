@@ -93,7 +93,7 @@ func NewStream(id uint64, wait wire.Wait, share *Share, leg *Leg) *Stream {
 	return s
 }
 
-// Push takes r, and returns false if it has dropped it. Offer must follow.
+// Push takes r, and returns false if it has dropped it.
 //
 // A full queue drops the packet before r. The newest always arrives, so that TCP learns of the others' loss without a timeout.
 // A retry is spared too. The receiving program reads nothing without it, and each further try would wait out the queue again.
@@ -115,14 +115,10 @@ func (s *Stream) Push(r Record, now mono.Time) bool {
 	s.waiting.push(r)
 	s.waitingBytes += len(r.bytes)
 	s.part = s.waitingBytes / len(s.subflows)
-	return true
-}
-
-// Offer gives s a turn on its legs. Until then other threads' plans leave its new packets to the one that has them in its cache.
-func (s *Stream) Offer() {
 	for _, sub := range s.subflows {
 		sub.Leg.enlist(sub)
 	}
+	return true
 }
 
 // Empty reports whether all that it took has been acknowledged or dropped.
