@@ -217,9 +217,14 @@ func peers(s *api.Status) []api.Finding {
 		found = append(found, check("handshake").is(api.Warning, fix, "Cannot %s. %s", aims(stuck, s.Peers), sentence(Unanswered(s.Host.NAT, stuck[0]))))
 	}
 
+	troubled := map[string][]api.Peer{}
+	for _, p := range s.Peers {
+		if trouble := Trouble(s.Host, p); trouble != "" {
+			troubled[trouble] = append(troubled[trouble], p)
+		}
+	}
 	for _, trouble := range troubles {
-		hit := slices.DeleteFunc(slices.Clone(s.Peers), func(p api.Peer) bool { return Trouble(s.Host, p) != string(trouble.check) })
-		if len(hit) > 0 {
+		if hit := troubled[string(trouble.check)]; len(hit) > 0 {
 			// The address, because a name is not safe to paste into a shell.
 			found = append(found, trouble.check.is(api.Warning, "look closer with: laneway status "+hit[0].Addrs[0].String(),
 				trouble.format, some(hit, func(p api.Peer) string { return withReason(p, trouble.check) })))

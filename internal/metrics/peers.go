@@ -40,7 +40,7 @@ func (c *counts) add(before, after counts) {
 // account is the traffic of a group, or of one peer.
 type account struct {
 	counts
-	members []api.Peer // now
+	members []*api.Peer // during a reading
 }
 
 // ledger turns the totals of tunnels, which come and go, into counters that only rise. The zero value is ready.
@@ -106,7 +106,7 @@ func (l *ledger) samples(s *api.Status, patterns []string) []sample {
 	l.makeTables()
 	leftOut := 0
 	l.makeRoom(s.Peers, patterns)
-	for _, p := range s.Peers {
+	for i, p := range s.Peers {
 		before, after := l.tunnels[p.LocalIndex], countsOf(p)
 		if l.ended[p.LocalIndex] {
 			before = after
@@ -123,7 +123,7 @@ func (l *ledger) samples(s *api.Status, patterns []string) []sample {
 		}
 		for _, a := range accounts {
 			a.add(before, after)
-			a.members = append(a.members, p)
+			a.members = append(a.members, &s.Peers[i])
 		}
 	}
 
@@ -132,14 +132,16 @@ func (l *ledger) samples(s *api.Status, patterns []string) []sample {
 		a, by := l.groups[name], label{"group", name}
 		all = append(all, sample{name: "group_peers", help: "Peers with a tunnel.", labels: []label{by}, value: float64(len(a.members))})
 		all = append(all, a.samples("group_", by)...)
+		a.members = nil
 	}
 	for key, a := range l.peers {
 		all = append(all, a.samples("peer_", label{"peer", key[0]}, label{"addr", key[1]})...)
+		a.members = nil
 	}
 	return all
 }
 
-// makeRoom empties the lists of members. It closes the accounts of peers that have gone or are not named and, if
+// makeRoom closes the accounts of peers that have gone or are not named and, if
 // there is no room for another, of groups that have no peer.
 func (l *ledger) makeRoom(peers []api.Peer, patterns []string) {
 	named, inUse := map[[2]string]bool{}, map[string]bool{otherGroups: true}
@@ -150,8 +152,8 @@ func (l *ledger) makeRoom(peers []api.Peer, patterns []string) {
 		}
 	}
 	full := len(l.groups) >= maxGroups
-	maps.DeleteFunc(l.peers, func(key [2]string, a *account) bool { a.members = nil; return !named[key] })
-	maps.DeleteFunc(l.groups, func(name string, a *account) bool { a.members = nil; return full && !inUse[name] })
+	maps.DeleteFunc(l.peers, func(key [2]string, a *account) bool { return !named[key] })
+	maps.DeleteFunc(l.groups, func(name string, a *account) bool { return full && !inUse[name] })
 }
 
 func (l *ledger) groupAccounts(p api.Peer) (accounts []*account) {
