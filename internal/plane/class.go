@@ -79,8 +79,8 @@ func (t *Tunnel) controlClass(path *Path) uint8 {
 	if !t.plane.cfg.InheritDSCP {
 		return 0
 	}
-	for i := range t.lanes {
-		if l := t.lanes[i].Load(); l != nil {
+	for number := range 1 + wire.MaxLanes {
+		if l := t.Lane(number); l != nil {
 			if s := l.tx.Load(); s != nil && s.path == *path && !s.retired.Load() && s.sent() > 0 {
 				return uint8(l.class.class.Load())
 			}

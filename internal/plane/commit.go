@@ -34,14 +34,14 @@ type receiver struct {
 	aside     aside
 	acks      *legAcks // nil until it has brought a chunk
 	accepted  uint32
-	spanning  spanning
+	spanning  *spanning // see span
 	fragments fragments
 	opened    uint64 // the generation that the last marker named
 	listed    bool   // in holdTimers
 	from      Path   // where the newest relay frame came from, or a leg's last datagram
 	// returned has the counter at which a Nebula last went back to this tunnel, and the rank of the data below it.
 	returned order.Stamp
-	dataFrom Path // where a Nebula's data last came from, while this was its top tunnel
+	dataFrom *Path // where a Nebula's data last came from, while this was its top tunnel
 	// frameTurns orders the threads that have gathered its frames.
 	frameTurns turn.Tickets
 

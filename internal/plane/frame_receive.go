@@ -143,7 +143,7 @@ func (in *Inbound) startFrameRun(r frameRun, d *datagram, now mono.Time) bool {
 
 // joinPiece reports whether d is the last piece of a datagram that has come whole, which is then its body.
 func (in *Inbound) joinPiece(d *datagram, now mono.Time) bool {
-	s, t := &d.rx.spanning, d.rx.lane.tunnel
+	s, t := d.rx.span(), d.rx.lane.tunnel
 	piece, last := d.frameHeader().Piece()
 	switch {
 	case in.late: // the leg may be in the middle of a later one

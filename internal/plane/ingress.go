@@ -145,7 +145,7 @@ func (t *Tunnel) legOf(lane int) *sender {
 	if !t.Laneway() {
 		return t.nebulaTx
 	}
-	if l := t.lanes[lane].Load(); l != nil {
+	if l := t.Lane(lane); l != nil {
 		if s := l.tx.Load(); s != nil && !s.retired.Load() {
 			return s
 		}

@@ -378,7 +378,14 @@ func (p *Plane) Ingress(queue int) *Ingress {
 }
 
 // Lane returns the lane with a number, or nil.
-func (t *Tunnel) Lane(number int) *Lane { return t.lanes[number].Load() }
+func (t *Tunnel) Lane(number int) *Lane {
+	if number == 0 {
+		return t.base
+	} else if lanes := t.lanes.Load(); lanes != nil {
+		return lanes[number-1].Load()
+	}
+	return nil
+}
 
 func (p *Plane) inheritPath(saved handover.Path, ports int) (Path, bool) {
 	if saved.Relay != 0 {

@@ -50,6 +50,9 @@ type Lane struct {
 	rxECN   ecnReceiver
 }
 
+// laneTable has the lanes from number 1 on.
+type laneTable [wire.MaxLanes]atomic.Pointer[Lane]
+
 // LaneSpec is the outcome of a lane handshake.
 type LaneSpec struct {
 	// Number is from 1 to wire.MaxLanes.
@@ -67,7 +70,10 @@ func (t *Tunnel) OpenLane(spec LaneSpec) (*Lane, error) {
 	if err := t.plane.sessions.put(l.local, l); err != nil {
 		return nil, err
 	}
-	if old := t.lanes[l.number].Swap(l); old != nil {
+	if t.lanes.Load() == nil {
+		t.lanes.Store(new(laneTable))
+	}
+	if old := t.lanes.Load()[l.number-1].Swap(l); old != nil {
 		old.remove()
 	}
 	return l, nil
@@ -78,11 +84,12 @@ func (t *Tunnel) CloseLanes() {
 	t.removeClosedLanes()
 	t.placer.SetLanes(nil)
 	t.eachLane(func(l *Lane) {
-		t.lanes[l.number].Store(nil)
+		t.lanes.Load()[l.number-1].Store(nil)
 		l.Retire(usualDrain)
 		l.closeAccount()
 		t.closedLanes = append(t.closedLanes, l)
 	})
+	t.lanes.Store(nil)
 }
 
 // RemoveClosedLanes does so once all that came before a deadline has been read, and otherwise returns when to call again.
@@ -122,8 +129,9 @@ func (c *traffic) take() Traffic {
 
 // eachLane visits the lanes beside the base.
 func (t *Tunnel) eachLane(visit func(*Lane)) {
-	for i := 1; i < len(t.lanes); i++ {
-		if l := t.lanes[i].Load(); l != nil {
+	lanes := t.lanes.Load()
+	for i := 0; lanes != nil && i < len(lanes); i++ {
+		if l := lanes[i].Load(); l != nil {
 			visit(l)
 		}
 	}

@@ -140,10 +140,13 @@ func (t *Tunnel) noteArrival(d *datagram) {
 	}
 	r := &t.peer.ranking
 	r.latest.Store(int64(d.stamp))
-	if d.from != d.rx.dataFrom {
+	if d.rx.dataFrom == nil || d.from != *d.rx.dataFrom {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.via, d.rx.dataFrom = d.from, d.from
+		if d.rx.dataFrom == nil {
+			d.rx.dataFrom = new(Path)
+		}
+		r.via, *d.rx.dataFrom = d.from, d.from
 	}
 }
 

@@ -85,8 +85,16 @@ func (in *Inbound) marker(d *datagram, now mono.Time) {
 	}
 }
 
+// span makes r's at its first use, as most receivers never get a head.
+func (r *receiver) span() *spanning {
+	if r.spanning == nil {
+		r.spanning = new(spanning)
+	}
+	return r.spanning
+}
+
 func (in *Inbound) head(d *datagram, now mono.Time) {
-	s := &d.rx.spanning
+	s := d.rx.span()
 	s.state, s.head, s.last, s.stride = spanNone, d.Counter, d.Counter, len(d.body)
 	if len(d.body) < wire.HeadLen+packet.IPv4HeaderLen {
 		d.rx.lane.tunnel.dropData(DropInMalformed, 1, now)
@@ -119,10 +127,11 @@ func (in *Inbound) lateHead(d *datagram, now mono.Time) {
 		in.dropLate(d.rx.lane.tunnel, 1, now)
 		return
 	}
-	current := d.rx.spanning
-	d.rx.spanning = spanning{}
+	s := d.rx.span()
+	current := *s
+	*s = spanning{}
 	in.head(d, now)
-	d.rx.spanning = current
+	*s = current
 	// A path that lets a short slice pass its head calls for a hold, and a copy does not. Any other reordering makes slices late too.
 	in.regret = in.regret || d.seq()+1 == d.rx.window.Highest()
 }
@@ -153,7 +162,7 @@ func (in *Inbound) chain(d *datagram, w *offload.Whole, payload []byte, now mono
 }
 
 func (in *Inbound) slice(d *datagram, now mono.Time) {
-	s := &d.rx.spanning
+	s := d.rx.span()
 	follows := d.Counter == s.last+1
 	s.last = d.lastCounter()
 	// Another generation's counter is far away, and another head's slice beyond the end.
@@ -187,7 +196,7 @@ func (in *Inbound) startSlice(d *datagram, w *offload.Whole, offset int, payload
 }
 
 func (in *Inbound) piece(d *datagram, b []byte, now mono.Time) {
-	s := &d.rx.spanning
+	s := d.rx.span()
 	s.pieces, s.ecn = append(s.pieces, b...), max(s.ecn, d.ecn)
 	if len(s.pieces) < offload.Length(s.pieces, s.pieces[0]>>4 == 6) {
 		return

@@ -51,7 +51,7 @@ func (k *tail) unseal(n *nonce) (last wire.Header, segment []byte) {
 
 // repeatPart takes a part of a packet that is sent again.
 func (in *Inbound) repeatPart(d *datagram, now mono.Time) {
-	s := &d.rx.spanning
+	s := d.rx.span()
 	r, err := wire.ParseRepeat(d.body)
 	switch {
 	case err != nil || r.Counter&wire.MaxSequence >= d.seq():
@@ -78,7 +78,7 @@ func (in *Inbound) repeated(d *datagram, now mono.Time) {
 	var verdict order.Freshness
 	kind := d.Subtype.PayloadType()
 	if kind == wire.PayloadHead || kind == wire.PayloadSlice {
-		verdict = d.rx.spanning.noteJoined(d.seq())
+		verdict = d.rx.span().noteJoined(d.seq())
 	} else {
 		verdict = d.rx.window.Accept(in.plane.replayClass(d), d.seq())
 	}

@@ -65,7 +65,7 @@ type Tunnel struct {
 	controlTx *sender
 	controlRx *receiver
 	epoch     *epoch
-	lanes     [1 + wire.MaxLanes]atomic.Pointer[Lane]
+	lanes     atomic.Pointer[laneTable] // nil while there is only the base
 	placer    place.Placer
 	class     mainClass
 	mtu       atomic.Int32 // the longest body that the paths carry, or 0 for any
@@ -155,7 +155,6 @@ func (t *Tunnel) derive(from secret, label string) secret {
 func (t *Tunnel) prepareLanes(now mono.Time) {
 	t.controlTx = newSender(t.base, func() secret { return t.derive(t.send, labelControl) }, 0, nebulaLimit)
 	t.controlRx = newReceiver(t.base, func() secret { return t.derive(t.recv, labelControl) })
-	t.lanes[0].Store(t.base)
 	if !t.initiator {
 		t.epoch = t.plane.epochs.get(t.offer.Epoch)
 		return
