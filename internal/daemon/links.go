@@ -81,7 +81,7 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 		if rulesErr == nil {
 			rules = latest
 		}
-		if failure = cmp.Or(err, rulesErr); interfaces != nil {
+		if failure = cmp.Or(err, rulesErr); interfaces != nil && (links == nil || !links.Holds(interfaces, rules)) {
 			links = p.edge.judgeLinks(interfaces, rules, cfg)
 			_ = p.control.call(ctx, func(now mono.Time) { p.edge.links = links; p.mesh.SetLinks(links, now) })
 			p.edge.ports.SetNarrow(links.Narrow())

@@ -98,12 +98,26 @@ func (s *Set) Narrow() map[netip.Addr]bool {
 // nothing when a route expires or a router stops answering. It may be called from any goroutine.
 func (s *Set) Stale() bool {
 	due, bloated := s.answers.next()
-	return slices.ContainsFunc(due, func(old answer) bool {
-		q := old.first
-		q.To = old.to
-		route := s.router.LookUp(q)
-		return !route.Unknown && !reflect.DeepEqual(route, old.route)
-	}) || bloated
+	return bloated || slices.ContainsFunc(due, s.changed)
+}
+
+// Holds reports whether a Set made now would answer as s does, after a change that the kernel has announced.
+// It asks for all of s's answers again, and may be called from any goroutine.
+func (s *Set) Holds(interfaces []Interface, rules Rules) bool {
+	if !reflect.DeepEqual(interfaces, s.interfaces) || !reflect.DeepEqual(rules, s.rules) || s.Stale() {
+		return false
+	}
+	s.answers.mu.Lock()
+	all := s.answers.list
+	s.answers.mu.Unlock()
+	return len(all) <= maxChecked || len(all) < maxRemembered && !slices.ContainsFunc(all, s.changed)
+}
+
+func (s *Set) changed(old answer) bool {
+	q := old.first
+	q.To = old.to
+	route := s.router.LookUp(q)
+	return !route.Unknown && !reflect.DeepEqual(route, old.route)
 }
 
 // next begins a check, and returns the answers whose turn it is.

@@ -56,6 +56,24 @@ func TestOneCheckFindsTheLossOfARouteThatFewOfManyPeersTake(t *testing.T) {
 	}
 }
 
+func TestASetHoldsUnlessAChangeTouchesOneOfItsPeers(t *testing.T) {
+	router := &counting{table: table{{"0.0.0.0/0", "eth0", 0}}}
+	s, peer := New(server()[:2], router, &config.Config{}, addr("0.0.0.0")), addr("172.16.0.0")
+	for range 2500 {
+		peer = peer.Next()
+		s.Routes(netip.AddrPortFrom(peer, 4242))
+	}
+	if router.table = append(table{{"203.0.113.0/24", "eth0", 0}}, router.table...); !s.Holds(server()[:2], Rules{}) {
+		t.Error("a route that no peer takes calls for a new Set")
+	}
+	if s.Holds(server()[:1], Rules{}) || s.Holds(server()[:2], Rules{Marks: []uint32{1}}) {
+		t.Error("the Set outlasts a change of interfaces or rules")
+	}
+	if router.lost = peer; s.Holds(server()[:2], Rules{}) {
+		t.Error("the Set outlasts the loss of the last peer's route")
+	}
+}
+
 func TestAFewStraysTrialsAreShedThoughTheirLookUpsAreNot(t *testing.T) {
 	for _, trial := range []bool{false, true} {
 		s := New(server()[:2], table{{"0.0.0.0/0", "eth0", 0}}, &config.Config{}, addr("0.0.0.0"))

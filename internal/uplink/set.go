@@ -10,12 +10,13 @@ import (
 	"laneway/internal/wire"
 )
 
-// Set is a host's links, until they or the routes change. But for Stale and Narrow, it belongs to one goroutine.
+// Set is a host's links, until they or the routes change. But for Stale, Holds and Narrow, it belongs to one goroutine.
 // Its zero value knows of none, and leaves every choice to the kernel.
 type Set struct {
-	links   []Link
-	byIndex map[int]*Link
-	wires   []*Link
+	interfaces []Interface
+	links      []Link
+	byIndex    map[int]*Link
+	wires      []*Link
 	// owners has the cheapest link that holds each address.
 	owners map[netip.Addr]*Link
 	// offer is the addresses that pairs are made from, and offering their links.
@@ -38,7 +39,7 @@ type Set struct {
 // New judges a host's interfaces.
 func New(interfaces []Interface, router Router, cfg *config.Config, host netip.Addr) *Set {
 	s := &Set{
-		links: judge(interfaces, cfg, host), preferred: cfg.PreferredRanges, router: router, rules: router.Rules(), host: host.WithZone(""),
+		interfaces: interfaces, links: judge(interfaces, cfg, host), preferred: cfg.PreferredRanges, router: router, rules: router.Rules(), host: host.WithZone(""),
 		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, routes: map[Query]*group{}, egresses: map[ends]*egress{}, otherPorts: map[Query]netip.AddrPort{},
 		answers: answers{latest: map[groupKey]*group{}},
 	}
