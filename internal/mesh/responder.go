@@ -135,7 +135,9 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 	}
 	a := &answer{digest: digest, hello: hello, asked: now, port: from.Addr.Port(), askers: []plane.Path{from}, pool: r.pool}
 	r.answers[digest], r.queued[from.Addr] = a, a
-	if r.gate.Len() >= longQueue {
+	if r.gate.Booked(hello.Index) {
+		a.laters++ // it has had one
+	} else if r.gate.Len() >= longQueue {
 		r.later(a, from, now)
 	}
 	params := handshake.AnswerParams{Index: hostmap.FreeIndex(r.Rand, r.Plane.IndexFree), Time: r.Out.NextTime(r.Self.Wall()), Wall: r.Self.Wall()}

@@ -58,3 +58,6 @@ func (g *Gate) Book(caller wire.Index, now mono.Time) time.Duration {
 	b.times[caller] = min(b.last, now.Add(MaxLater))
 	return b.times[caller].Sub(now)
 }
+
+// Booked reports whether a caller has lately been given a time.
+func (g *Gate) Booked(caller wire.Index) bool { return g.bookings.times[caller] != 0 }
