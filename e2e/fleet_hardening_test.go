@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -152,7 +153,10 @@ func TestHardeningARelayForwardsAReplayedFrameOnce(t *testing.T) {
 	_, err = traffic.Ping(t.Context(), a.v4(), b.Host.Overlay, traffic.PingOptions{Count: 100})
 	check(t, err)
 	converse(t, a.v4(), b.v4())
-	frames := captured(capture.Stop(), a, wire.TypeData)
+	frames := slices.DeleteFunc(captured(capture.Stop(), a, wire.TypeLaneData), func(d lab.Datagram) bool {
+		h, _ := wire.ParseHeader(d.Payload)
+		return !h.IsLaneFrame()
+	})
 	if len(frames) < 100 {
 		t.Fatalf("captured only %d frames", len(frames))
 	}
