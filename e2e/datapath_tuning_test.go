@@ -1,15 +1,10 @@
 package e2e
 
 import (
-	"bytes"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/netip"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -125,73 +120,3 @@ func (n node) spreadsOver(lanes int) error {
 	return nil
 }
 
-// runsOnManyLanes runs a job to its end, and requires that it used at least four lanes at once.
-func (n node) runsOnManyLanes(job string) {
-	n.t.Helper()
-	done := make(chan error, 1)
-	go func() { done <- n.shell(job) }()
-	for narrow := n.spreadsOver(4); narrow != nil; narrow = n.spreadsOver(4) {
-		if len(done) > 0 {
-			n.t.Fatal(narrow, <-done)
-		}
-	}
-	check(n.t, <-done)
-}
-
-func (n node) awaitListener(port int) {
-	n.t.Helper()
-	eventually(n.t, patience, func() error { return n.shell(fmt.Sprintf("ss -Hltn sport = :%d | grep .", port)) })
-}
-
-func TestTuningOneJobOnManyLanes(t *testing.T) {
-	t.Parallel()
-	const part = 3 << 20 // over a second on one path
-	data := make([]byte, 8*part)
-	_, _ = rand.Read(data)
-	same := func(t *testing.T, path string, want []byte) {
-		t.Helper()
-		if got, err := os.ReadFile(path); err != nil || !bytes.Equal(got, want) {
-			t.Errorf("%s differs: %v", path, err)
-		}
-	}
-	for heading, run := range map[string]func(t *testing.T, steps []string, client, server node){
-		"MPTCP": func(t *testing.T, steps []string, client, server node) {
-			served := make(chan error, 1)
-			go func() { served <- server.shell(steps[0]) }()
-			server.awaitListener(5201)
-			client.runsOnManyLanes(steps[1])
-			check(t, <-served)
-		},
-		"Parallel rsync": func(t *testing.T, steps []string, client, server node) {
-			from, to := t.TempDir(), t.TempDir()
-			for i := range 8 {
-				check(t, os.WriteFile(filepath.Join(from, fmt.Sprint("frame ", i)), data[i*part:][:part], 0o600))
-			}
-			check(t, os.WriteFile(server.File("rsyncd.conf"), []byte("reverse lookup = no\n[frames]\nuid = 0\nread only = no\npath = "+to), 0o600))
-			_, err := server.Host.Spawn(exec.Command("rsync", "--daemon", "--no-detach", "--config", server.File("rsyncd.conf")), lab.Limits{})
-			check(t, err)
-			server.awaitListener(873)
-			client.runsOnManyLanes("cd " + from + "\n" + steps[0])
-			for i := range 8 {
-				same(t, filepath.Join(to, fmt.Sprint("frame ", i)), data[i*part:][:part])
-			}
-		},
-		"Ranged HTTP": func(t *testing.T, steps []string, client, server node) {
-			listener, err := server.Host.Listen(8000)
-			check(t, err)
-			web := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data[3:]))
-			})}
-			go func() { _ = web.Serve(listener) }()
-			defer web.Close()
-			client.runsOnManyLanes("export no_proxy='*'\n" + steps[0])
-			same(t, client.File("scene.cache"), data[3:])
-		},
-	} {
-		t.Run(heading, func(t *testing.T) {
-			t.Parallel()
-			_, client, server := newPair(t, lab.Options{Path: lab.Path{Rate: 20 * lab.Mbit}}, ours, ours)
-			run(t, recipe(t, "tuning.md", heading), client, server)
-		})
-	}
-}

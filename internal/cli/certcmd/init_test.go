@@ -19,7 +19,7 @@ func TestInitWritesAWorkingNetwork(t *testing.T) {
 	t.Chdir(t.TempDir())
 	run := ours(plainInit)
 	run.must(t, "--lighthouse 192.0.2.1 --dir net --cert-version 1 --network 10.7.0.0/24 alpha beta")
-	run.must(t, "--lighthouse 192.0.2.1 --dir net --allow tcp/22,udp/5000-5010 gamma")
+	run.must(t, "--lighthouse 192.0.2.1 --dir net --allow tcp/22,udp/5000-5010 --stripe gamma")
 
 	var lighthouse *pki.Identity
 	for i, tc := range []struct {
@@ -37,7 +37,7 @@ func TestInitWritesAWorkingNetwork(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if id.Networks()[0].String() != tc.network || c.Lighthouse.AmLighthouse != (i == 0) || len(c.Firewall.Inbound) != tc.inbound {
+		if id.Networks()[0].String() != tc.network || c.Lighthouse.AmLighthouse != (i == 0) || len(c.Firewall.Inbound) != tc.inbound || c.Lanes.Stripe != (i == 2) {
 			t.Errorf("%v: %+v", id, c)
 		}
 		if c.Relay.AmRelay != c.Lighthouse.AmLighthouse || !slices.Equal(c.Relay.Relays, c.Lighthouse.Hosts) {
