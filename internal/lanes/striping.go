@@ -13,7 +13,7 @@ import (
 
 // striping is a tunnel's part in lanes.stripe.
 type striping struct {
-	policy stripe.Policy
+	policy *stripe.Policy // nil unless transfers may be striped
 	// wanted says that streams could use lanes that have no transfer, so the scheduler is to find each lane a path of its own.
 	wanted bool
 	// active says that they do.
@@ -37,11 +37,14 @@ func (k *driver) mayStripe() bool {
 // planStripes marks the lanes of view, which are by number, that streams are spread over.
 func (k *driver) planStripes(view []place.Lane, now mono.Time) {
 	s := &k.demand.striping
-	s.wanted, s.active = k.mayStripe() && k.demand.streamed > 0 && !s.policy.Blind(), false
 	if !k.mayStripe() || k.scheduler == nil {
-		s.policy = stripe.Policy{}
+		*s = striping{}
 		return
 	}
+	if s.policy == nil {
+		s.policy = new(stripe.Policy)
+	}
+	s.wanted = k.demand.streamed > 0 && !s.policy.Blind()
 	s.lanes = s.lanes[:0]
 	for _, l := range k.lanes[1:] {
 		if v := view[l.number]; v.Usable && l.path.Delay.Known {

@@ -86,6 +86,9 @@ func (p *Placer) SetLanes(lanes []Lane) {
 	if !slices.EqualFunc(p.lanes, lanes, func(a, b Lane) bool { return a.Usable == b.Usable && a.Striped == b.Striped }) {
 		p.version.Add(1)
 	}
+	if len(lanes) == 0 {
+		p.SetSkew(Skew{})
+	}
 	p.lanes, p.striping = append(p.lanes[:0], lanes...), anyStriped(lanes)
 	// Flows leave at once, as the lane may have another path by their next review.
 	for _, m := range p.members {
