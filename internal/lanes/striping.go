@@ -31,7 +31,11 @@ func (s *striping) lanesWanted(now mono.Time) int {
 
 // mayStripe reports whether the transfers are few enough to gain by it.
 func (k *driver) mayStripe() bool {
-	return k.host.Stripe && k.demand.transfers < max(k.host.Count, len(k.lanes)-1)
+	fast := 0
+	for _, load := range k.demand.loads {
+		fast += load.Fast
+	}
+	return k.host.Stripe && fast < max(k.host.Count, len(k.lanes)-1)
 }
 
 // planStripes marks the lanes of view, which are by number, that streams are spread over.
@@ -50,7 +54,7 @@ func (k *driver) planStripes(view []place.Lane, now mono.Time) {
 		if v := view[l.number]; v.Usable && l.path.Delay.Known {
 			window := l.Window()
 			s.lanes = append(s.lanes, stripe.Lane{
-				Number: l.number, Lag: v.Lag, Transfers: l.load.Bulk - l.load.Striped, Sent: l.Traffic().TxPackets - window.Repaired, Policed: window.Policed(now) > 0,
+				Number: l.number, Lag: v.Lag, Transfers: l.load.Fast, Sent: l.Traffic().TxPackets - window.Repaired, Policed: window.Policed(now) > 0,
 			})
 		}
 	}

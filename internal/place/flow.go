@@ -102,7 +102,7 @@ type member struct {
 	byteRate, packetRate, callRate float64
 	born, seen                     mono.Time
 	weight                         float64 // its share of Load.Weight
-	chatty, stream                 bool
+	chatty, stream, fast           bool
 	listed                         bool // in Placer.members
 	// ended is when it sent its last packet, or 0. It then loads no lane.
 	ended mono.Time

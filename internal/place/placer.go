@@ -22,6 +22,8 @@ const (
 	newFlowBytes = 4 << 10
 	// fullWeightShare is the share of the fastest flow's rate from which a flow counts whole.
 	fullWeightShare = 0.25
+	// fastShare is that from which it is Fast.
+	fastShare = 1.0 / 16
 )
 
 // Lane is what the control plane knows of a lane.
@@ -50,6 +52,8 @@ type Load struct {
 	Bulk, Chatty int
 	// Of Bulk, Streams are the repaired ones that were placed here, and Striped those that were placed on another lane.
 	Streams, Striped int
+	// Fast counts those placed here that are not far slower than the tunnel's fastest, and so could want a path to themselves.
+	Fast int
 	// Weight counts transfers too, but the slow ones as fractions.
 	Weight float64
 	// Awaited says that a flow is waiting for the lane's path to be proved.
@@ -224,7 +228,7 @@ func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
 	if m.listed {
 		p.charge(m, -1)
 	} else {
-		m.listed, m.weight = true, 1
+		m.listed, m.fast, m.weight = true, true, 1
 		p.members = append(p.members, m)
 	}
 	if m.chatty = m.isChatty(); now.Sub(m.ended) > absent {
@@ -328,6 +332,9 @@ func (p *Placer) charge(m *member, sign int) {
 	if m.stream {
 		load.Streams += sign
 	}
+	if m.fast {
+		load.Fast += sign
+	}
 	load.Bulk += sign
 	load.Weight += float64(sign) * m.weight
 }
@@ -350,7 +357,7 @@ func (p *Placer) tally(now mono.Time) {
 	})
 	clear(p.loads)
 	for _, m := range p.members {
-		m.weight = min(1, m.byteRate/(fastest*fullWeightShare))
+		m.weight, m.fast = min(1, m.byteRate/(fastest*fullWeightShare)), m.byteRate >= fastest*fastShare
 		if now.Sub(m.born) < heavyGrace || p.usable(m.lane) && p.lanes[m.lane].Full {
 			m.weight = 1
 		}

@@ -221,7 +221,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		f.place.CountCall(len(it.Data))
 	}
 	if counts := o.plane.flowCounts.Load(); counts != nil {
-		counts.Add(flowcount.Key{Flow: key, Peer: t.addrs[0], Outbound: true}, f.leg.lane.number, it.Segments(), len(it.Data))
+		counts.Add(flowcount.Key{Flow: key, Peer: t.addrs[0], Outbound: true}, f.laneInTurn(), it.Segments(), len(it.Data))
 	}
 	if f.place.Heavy() && it.IsFin() {
 		t.placer.End(&f.place, now)

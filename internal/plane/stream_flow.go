@@ -9,6 +9,7 @@ import (
 	"laneway/internal/packet"
 	"laneway/internal/place"
 	"laneway/internal/repair"
+	"laneway/internal/stripe"
 )
 
 // A TCP transfer to a peer that has agreed to it crosses as a stream (package repair). Its packets wait for their leg's window, and
@@ -81,7 +82,7 @@ func (f *flow) moveStream(leg *sender, now mono.Time) bool {
 // endStream sends what f's stream has queued, and gives f a generation above it. Nothing more is repaired.
 func (w *writer) endStream(f *flow, now mono.Time) {
 	w.spill(f.stream, f.leg.window.Load(), now)
-	f.stream, f.stripe = nil, nil
+	f.stream, f.stripe, f.floor = nil, nil, stripe.Floor{}
 	f.moveTo(f.tunnel, f.leg, 0, now)
 }
 

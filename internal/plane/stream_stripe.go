@@ -60,6 +60,14 @@ func (w *writer) touchStripe(f *flow) {
 	}
 }
 
+// laneInTurn returns the number of f's lane, or of the one that was first to be offered its last batch.
+func (f *flow) laneInTurn() int {
+	if len(f.stripe) == 0 {
+		return f.leg.lane.number
+	}
+	return f.stripe[f.turn%len(f.stripe)].sender.lane.number
+}
+
 // stripeBroken reports whether a leg of f's stream is over.
 func (f *flow) stripeBroken() bool {
 	return slices.ContainsFunc(f.stripe, func(lw *legWindow) bool { return lw.sender.over() })
