@@ -19,7 +19,7 @@ const (
 	lastRequestGap = 10 * time.Second
 	// A peer's requests are obeyed once in openGap, after a burst of openBurst.
 	openGap   = 250 * time.Millisecond
-	openBurst = 4
+	openBurst = 8
 	// TrustedLife is how long a NAT is trusted to keep an idle session. Linux keeps one for 30 s, and RFC 8445 expects 15 of any.
 	TrustedLife = 14 * time.Second
 )
@@ -36,7 +36,7 @@ type requests struct {
 // Requested returns the total of the last Request.
 func (ps *Set) Requested() int { return ps.requests.total }
 
-// Repeating reports whether the last Request followed another.
+// Repeating reports whether the last Request was for no more than the one before.
 func (ps *Set) Repeating() bool { return ps.requests.retry.Tries > 1 }
 
 // Request returns what has the peer hold so many paths open, and the routes that must first be sent on to open our own side.
@@ -51,6 +51,9 @@ func (ps *Set) Request(total int, gap time.Duration, now mono.Time) (msg *wire.O
 		return nil, nil
 	}
 	r.retry.Forgive(lastRequestGap, now)
+	if total > r.total {
+		r.retry = path.Backoff{}
+	}
 	pool := max(0, total*poolPerFlow/pathsPerFlow-1)
 	// A NAT or firewall of our own admits the peer's pool only if our listen port is forwarded. The first requests go by the kinds of NAT, and later ones by what came.
 	poolKeptOut := ps.OwnNAT == wire.KeepsPorts && ps.Peer.NAT == wire.KeepsPorts
