@@ -31,6 +31,8 @@ type requests struct {
 	retry path.Backoff
 	// obeyed is the time up to which the peer's have been paid for.
 	obeyed mono.Time
+	// named is how many ports the last of them named.
+	named int
 }
 
 // Requested returns the total of the last Request.
@@ -46,7 +48,7 @@ func (ps *Set) Request(total int, gap time.Duration, now mono.Time) (msg *wire.O
 	if total <= r.total && now < r.retry.At {
 		return nil, nil
 	}
-	open, toListen := ps.opened(now)
+	open, fromListen := ps.opened(now)
 	if open >= total {
 		return nil, nil
 	}
@@ -58,7 +60,7 @@ func (ps *Set) Request(total int, gap time.Duration, now mono.Time) (msg *wire.O
 	// A NAT or firewall of our own admits the peer's pool only if our listen port is forwarded. The first requests go by the kinds of NAT, and later ones by what came.
 	poolKeptOut := ps.OwnNAT == wire.KeepsPorts && ps.Peer.NAT == wire.KeepsPorts
 	if r.retry.Tries > 2 {
-		poolKeptOut = toListen == 0
+		poolKeptOut = fromListen == 0
 	}
 	if poolKeptOut && total <= maxNamed {
 		pool = 0
@@ -67,7 +69,7 @@ func (ps *Set) Request(total int, gap time.Duration, now mono.Time) (msg *wire.O
 	r.retry.Fail(nil, gap, lastRequestGap, now)
 	msg = &wire.OpenPaths{Pool: uint8(min(pool, len(ps.host.Pool), 255))}
 	// Our own searches begin at the other end of the order. The probes that the NAT has kept out there would count against those paths.
-	for place := len(ps.host.Pool) - 1; place >= 0 && len(own) < min(total-1-pool, maxNamed); place-- {
+	for place := len(ps.host.Pool) - 1; place >= 0 && len(own) < min(total-1-max(pool, fromListen), maxNamed); place-- {
 		if route := ps.Pairs[0].poolRoute(place, len(ps.host.Pool), 0); route.Port != 0 {
 			msg.Ports, own = append(msg.Ports, ps.host.Pool[route.Port]), append(own, ps.drawn(route))
 		}
@@ -111,6 +113,7 @@ func (ps *Set) Grant(msg *wire.OpenPaths, now mono.Time) (routes []underlay.Path
 		return nil
 	}
 	r.obeyed = max(r.obeyed, now.Add(-(openBurst-1)*openGap)).Add(openGap)
+	r.named = len(msg.Ports)
 	room := ps.room(now)
 	open := func(route underlay.Path) bool {
 		if !msg.Urgent && !ps.host.Sessions.holds(route) {

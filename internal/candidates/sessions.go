@@ -62,7 +62,7 @@ func (ps *Set) Brief(lanes int, overdue bool, now mono.Time) Limit {
 
 // Lasting returns the Limit of a search that goes on while the tunnel still works.
 func (ps *Set) Lasting(lanes int, now mono.Time) Limit {
-	return Limit{sound: noLimit, most: max(leastPool, ps.afford(max(2*lanes, SearchPaths)-1, now))}
+	return Limit{sound: noLimit, most: max(leastPool, ps.afford(max(2*lanes, SearchPaths)-1-ps.requests.named, now))}
 }
 
 // spare returns the Limit on the paths that so many transfers choose among.

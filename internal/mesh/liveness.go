@@ -96,6 +96,7 @@ type liveness struct {
 	relays      *relay.Manager
 	lanes       *lanes.Manager
 	nebulaPaths *nebula.Paths
+	prober      *nebula.Prober
 	discovery   *lighthouse.Discovery
 	discoverer  *discoverer
 }
@@ -382,11 +383,18 @@ func (l *liveness) probe(t *hostmap.Tunnel, now mono.Time) {
 }
 
 // awaitAnswer has a primary's path checked unless the peer is soon heard. An idle relay tunnel has no data that would show a dead one.
-func (l *liveness) awaitAnswer(t *hostmap.Tunnel, asked mono.Time) {
+func (l *liveness) awaitAnswer(t *hostmap.Tunnel, isRelay bool, asked mono.Time) {
 	if p := livenessOf(t); t.Primary() && !p.overdue.Armed() {
 		p.overdue = l.Timers.New(func(now mono.Time) {
-			if t.Activity().Heard < asked {
-				l.checkSilent(t, now)
+			check := func(now mono.Time) {
+				if t.Primary() && t.Activity().Heard < asked {
+					l.checkSilent(t, now)
+				}
+			}
+			if !isRelay || !t.Quirks().SinglePath {
+				check(now)
+			} else if t.Activity().Heard < asked { // if a Nebula relay is only paused, the searches of a dozen hosts overflow its socket
+				l.prober.AskElsewhere(t, check, now)
 			}
 		})
 		p.overdue.Set(asked.Add(queryWait + t.RoundTrip()))

@@ -102,8 +102,8 @@ func (s *switchboard) Verify(t *hostmap.Tunnel, why hostmap.Symptom, now mono.Ti
 	s.liveness.verify(t, why, now)
 }
 
-func (s *switchboard) AwaitAnswer(t *hostmap.Tunnel, now mono.Time) {
-	s.liveness.awaitAnswer(t, now)
+func (s *switchboard) AwaitAnswer(t *hostmap.Tunnel, isRelay bool, now mono.Time) {
+	s.liveness.awaitAnswer(t, isRelay, now)
 }
 
 func (s *switchboard) CheckLighthouses(asked, now mono.Time) {

@@ -44,7 +44,7 @@ func (m *Mesh) join(o Options, now mono.Time) {
 		answers: map[[sha256.Size]byte]*answer{}, queued: map[netip.AddrPort]*answer{}, rendezvous: m.rendezvous,
 	}
 	m.liveness = liveness{
-		Env: env, lifecycle: &m.lifecycle, dialer: m.dialer, relays: m.relays, lanes: m.lanes, nebulaPaths: m.nebulaPaths,
+		Env: env, lifecycle: &m.lifecycle, dialer: m.dialer, relays: m.relays, lanes: m.lanes, nebulaPaths: m.nebulaPaths, prober: prober,
 		discovery: m.discovery, discoverer: &m.discoverer, rendezvous: m.rendezvous,
 	}
 	m.validator = validator{Env: env, lanes: m.lanes, liveness: &m.liveness, relays: m.relays, nebulaPaths: m.nebulaPaths}

@@ -93,7 +93,7 @@ func TestRelayRequestLeavesTheDeadPathOfAnIdleHop(t *testing.T) {
 				flow := s.AddFlow(a, b, 20*ms, 100)
 				if relay.Nebula {
 					s.run(2 * promise)
-					knownbug.Sometimes(s, "relay-request-stays-on-a-dead-path", overdue(flow))
+					s.check(overdue(flow))
 					return
 				}
 				s.resume(second, []*sim.Flow{flow})

@@ -6,6 +6,7 @@ import (
 
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
@@ -31,7 +32,8 @@ func probingOf(t *hostmap.Tunnel) *probing { return hostmap.StateOf[probing](t) 
 
 type pathProbe struct {
 	tunnel *hostmap.Tunnel
-	route  plane.Path
+	// answered is called if the peer answers.
+	answered func(mono.Time)
 }
 
 // Prober tries routes that would be better than a tunnel's own. Nebula follows any test that reaches it, though its way back may be
@@ -39,6 +41,7 @@ type pathProbe struct {
 type Prober struct {
 	hostmap.Env
 	byIndex map[wire.Index]pathProbe
+	pool    path.Pool
 }
 
 // NewProber returns one that awaits no probe.
@@ -72,18 +75,35 @@ func (p *Prober) Try(t *hostmap.Tunnel, routes []plane.Path, now mono.Time) {
 	if unprobed {
 		c.unprobed = now
 	}
-	for len(c.indexes) > hostmap.QuickTests*len(routes) {
-		delete(p.byIndex, c.indexes[0])
-		c.indexes = c.indexes[1:]
-	}
+	p.trim(t, len(routes))
 	for _, route := range routes {
 		if !t.Quirks().RoamsOnAnyPacket || unprobed {
 			p.Out.TestOn(t, route, now)
 			continue
 		}
-		index := hostmap.FreeIndex(p.Rand, func(i wire.Index) bool { return p.byIndex[i].tunnel == nil && i != t.RemoteIndex() })
-		p.byIndex[index], c.indexes = pathProbe{t, route}, append(c.indexes, index)
-		sendProbe(p.Env, route, index, wire.Overhead, now)
+		p.ask(t, route, func(now mono.Time) { p.Out.TestOn(t, route, now) }, now)
+	}
+}
+
+// ask sends one probe, and calls answered if the peer answers it.
+func (p *Prober) ask(t *hostmap.Tunnel, route plane.Path, answered func(mono.Time), now mono.Time) {
+	c, index := probingOf(t), hostmap.FreeIndex(p.Rand, func(i wire.Index) bool { return p.byIndex[i].tunnel == nil && i != t.RemoteIndex() })
+	p.byIndex[index], c.indexes = pathProbe{t, answered}, append(c.indexes, index)
+	sendProbe(p.Env, route, index, wire.Overhead, now)
+}
+
+// AskElsewhere is ask on the tunnel's path from the pool's next port. An answer shows that a silent peer is running.
+func (p *Prober) AskElsewhere(t *hostmap.Tunnel, answered func(mono.Time), now mono.Time) {
+	p.trim(t, 1)
+	route := t.Path()
+	route.Port = p.pool.NextPooled(len(p.Self.Ports))
+	p.ask(t, route, answered, now)
+}
+
+// trim forgets all but a few rounds of probes on so many routes.
+func (p *Prober) trim(t *hostmap.Tunnel, routes int) {
+	for c := probingOf(t); len(c.indexes) > hostmap.QuickTests*routes; c.indexes = c.indexes[1:] {
+		delete(p.byIndex, c.indexes[0])
 	}
 }
 
@@ -91,7 +111,7 @@ func (p *Prober) Try(t *hostmap.Tunnel, routes []plane.Path, now mono.Time) {
 func (p *Prober) Answered(index wire.Index, now mono.Time) {
 	if found := p.byIndex[index]; found.tunnel != nil {
 		p.byIndex[index] = pathProbe{}
-		p.Out.TestOn(found.tunnel, found.route, now)
+		found.answered(now)
 	}
 }
 

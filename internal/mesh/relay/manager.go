@@ -125,9 +125,8 @@ func (r *Manager) send(relayTunnel *hostmap.Tunnel, msg wire.RelayControl, now m
 		r.Out.Count.Tx.Relay++
 		relayTunnel.Send(wire.TypeRelayControl, 0, msg.Append(nil), now)
 		r.mesh.Requested(relayTunnel, now)
-		// A Nebula relay is spared: if it is only paused, the searches of a dozen hosts overflow its socket.
-		if msg.Type == wire.RelayRequest && (!relayTunnel.Quirks().SinglePath || !r.Self.Identity.IsOwn(msg.From)) {
-			r.mesh.AwaitAnswer(relayTunnel, now)
+		if msg.Type == wire.RelayRequest {
+			r.mesh.AwaitAnswer(relayTunnel, r.Self.Identity.IsOwn(msg.From), now)
 		}
 	}
 }

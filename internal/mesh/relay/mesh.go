@@ -31,8 +31,8 @@ type Mesh interface {
 	AfterCloses(relayTunnel *hostmap.Tunnel, target netip.Addr, request func(mono.Time), now mono.Time)
 
 	Health(t *hostmap.Tunnel) hostmap.Health
-	// AwaitAnswer has a tunnel's path checked unless its peer is soon heard.
-	AwaitAnswer(t *hostmap.Tunnel, now mono.Time)
+	// AwaitAnswer has a tunnel's path checked unless its peer is soon heard. isRelay says that the peer is one, and so has many callers.
+	AwaitAnswer(t *hostmap.Tunnel, isRelay bool, now mono.Time)
 	// Requested and WakeLanes tell a tunnel's lanes that it has sent a control message, or has moved.
 	Requested(t *hostmap.Tunnel, now mono.Time)
 	WakeLanes(t *hostmap.Tunnel, now mono.Time)

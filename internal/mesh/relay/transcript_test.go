@@ -41,10 +41,10 @@ func (s *story) Remove(t *hostmap.Tunnel, why string, now mono.Time) {
 
 func (s *story) Dial(addr netip.Addr, _ mono.Time) { s.Say("dial %s", hostmaptest.Name(addr)) }
 
-func (*story) Health(*hostmap.Tunnel) hostmap.Health  { return hostmap.Health{} }
-func (*story) AwaitAnswer(*hostmap.Tunnel, mono.Time) {}
-func (*story) Requested(*hostmap.Tunnel, mono.Time)   {}
-func (*story) WakeLanes(*hostmap.Tunnel, mono.Time)   {}
+func (*story) Health(*hostmap.Tunnel) hostmap.Health        { return hostmap.Health{} }
+func (*story) AwaitAnswer(*hostmap.Tunnel, bool, mono.Time) {}
+func (*story) Requested(*hostmap.Tunnel, mono.Time)         {}
+func (*story) WakeLanes(*hostmap.Tunnel, mono.Time)         {}
 
 func (*story) RelaysOf(netip.Addr) []netip.Addr { return nil }
 
