@@ -39,6 +39,9 @@ var Unlimited = Limit{sound: noLimit, most: noLimit}
 // Relaxed is for a search that has found nothing to try within a Limit. It keeps only what a known NAT calls for.
 func (l Limit) Relaxed() Limit { return Limit{sound: noLimit, most: l.most} }
 
+// Token is for a peer that answers, and whose NAT keeps out our pool. More probes would only count against paths that it opens later.
+func (l Limit) Token() Limit { return Limit{sound: l.sound, most: min(l.most, MaxSearchPorts)} }
+
 // forFlows returns how many paths so many transfers are worth.
 func forFlows(flows int) int { return pathsPerFlow * max(flows, minFlows) }
 

@@ -233,6 +233,9 @@ func (k *driver) recovered(l *lane, since, now mono.Time) {
 func (k *driver) leave(l *lane, to *path.Path, since, now mono.Time) {
 	from := l.path
 	if from == nil {
+		if to != nil && k.record.LinkIsLossy(to.Route, now) { // one answered probe then says little
+			to.SuspectLoss(1)
+		}
 		k.migrate(l, to, "", 0, now)
 		return
 	}
@@ -253,6 +256,10 @@ func (k *driver) leave(l *lane, to *path.Path, since, now mono.Time) {
 	for _, other := range k.lanes {
 		if other.path != nil && other.outstanding() == 0 && other.path.Answered < since {
 			other.path.MarkPotentiallyFailed()
+		}
+		// A lossy path answers most such probes. Flows would find those of the idle lanes one after another.
+		if fault == path.Lossy && other != l && other.path != nil && other.outstanding() == 0 && !other.path.Proved(now) && (now.Sub(other.movedAt) > path.ProofLife || !other.path.AnsweredRun()) {
+			other.path.SuspectLoss(1)
 		}
 		// A narrow path answers short probes, so each lane is checked at full size, as after a loss of its own.
 		other.dropped = other.dropped || fault == path.Narrow

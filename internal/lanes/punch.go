@@ -26,13 +26,16 @@ const (
 
 // sessions returns the limit on the NAT sessions of a search.
 func (k *driver) sessions(now mono.Time) candidates.Limit {
-	switch {
-	case !k.manager.Lasting():
-		return k.paths.Brief(k.greeting.wanted(), k.manager.Unanswered(), now)
-	case k.outage(now):
-		return candidates.Unlimited
+	limit := candidates.Unlimited
+	if !k.manager.Lasting() {
+		limit = k.paths.Brief(k.greeting.wanted(), k.manager.Unanswered(), now)
+	} else if !k.outage(now) {
+		limit = k.paths.Lasting(k.greeting.wanted(), now)
 	}
-	return k.paths.Lasting(k.greeting.wanted(), now)
+	if k.paths.Peer.NAT != wire.NoNAT && k.paths.Closed() && !k.manager.Unanswered() {
+		return limit.Token()
+	}
+	return limit
 }
 
 // outage reports whether the base's path is in trouble, and of next to no use.
@@ -42,7 +45,9 @@ func (k *driver) outage(now mono.Time) bool {
 		return false
 	}
 	fault, _ := base.Fault()
-	return base.Answered < k.manager.ProbedSince(base) || base.State(now) == path.Failed && fault != path.Lossy || k.record.Link(base.Route).Loss.Rate() > outageLoss
+	// One lost Report takes many echoes with it, so the probes' loss must be borne out by the data's.
+	losing := k.record.Link(base.Route).Loss.Rate() > outageLoss && slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.loss() > outageLoss })
+	return base.Answered < k.manager.ProbedSince(base) || base.State(now) == path.Failed && fault != path.Lossy || losing
 }
 
 // openForSearch has a peer behind a NAT open the paths that the lanes lack, and more the longer the search lasts.

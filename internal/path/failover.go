@@ -206,7 +206,7 @@ func (m *Manager) replace(lane, run int) (moved bool) {
 		return true
 	case p.fault == Narrow:
 		m.do(Action{Kind: Measure, Path: p})
-	case lane != 0 && p.fault == Silent && !m.base().MayHaveFailed(m.now) && m.now.Sub(since) > MaxPTO:
+	case lane != 0 && (p.fault == Silent || m.baseOutdoes(p)) && !m.base().MayHaveFailed(m.now) && m.now.Sub(since) > MaxPTO:
 		m.leave(lane, nil)
 		return true
 	case p.fault == Lossy && m.foundNoBetter() || m.view.Fixed:
@@ -215,6 +215,11 @@ func (m *Manager) replace(lane, run int) (moved bool) {
 		}
 	}
 	return false
+}
+
+// baseOutdoes reports whether the flows on a lossy path would be better off on the base, which has shown what a spare must.
+func (m *Manager) baseOutdoes(p *Path) bool {
+	return p.fault == Lossy && p.waiting != 0 && !p.RTT.Queued() && m.base().run > lossFreeRun
 }
 
 // foundNoBetter reports whether a search is over. Its last wide round has half of its paths, which need time to answer, be screened and be validated.
