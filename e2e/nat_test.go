@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/api"
 	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
@@ -19,6 +20,7 @@ const (
 	behindFirewall   shelter = "stateful firewall"
 	behindPreserving shelter = "port-preserving NAT"
 	behindRandom     shelter = "random NAT"
+	behindBlock      shelter = "NAT with a block of ports"
 )
 
 // promptPunches shortens the waits that Nebula's defaults put before a punch and a call back.
@@ -31,7 +33,7 @@ func (s *site) addBehind(what shelter, name, version string) node {
 
 func (s *site) addPunching(what shelter, name, version string, punchy lab.Settings) node {
 	s.t.Helper()
-	h := s.host(name, map[shelter]lab.NAT{behindPreserving: lab.PortPreserving, behindRandom: lab.RandomPorts}[what])
+	h := s.host(name, map[shelter]lab.NAT{behindPreserving: lab.PortPreserving, behindRandom: lab.RandomPorts, behindBlock: lab.PortBlock}[what])
 	if what == behindFirewall {
 		check(s.t, h.SetFirewall(lab.Firewall{Stateful: true}))
 	}
@@ -125,6 +127,33 @@ func TestNATThatCannotBePunchedHasLanesThroughALanewayRelay(t *testing.T) {
 				l.onceInOrder().stallsAtMost(time.Second).losesAtMost(0.001)
 			}
 		})
+	}
+}
+
+func TestNATWithABlockOfPortsGetsLanesWithNoRelay(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, lab.Options{})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	a, b := s.addBehind(behindBlock, "a", ours), s.addBehind(behindPreserving, "b", ours)
+	a.reach(b, patience)
+	busy := loadBothWays(a, b)
+	awaitBusyLanes(a, b)
+	for _, l := range busy.finish() {
+		l.onceInOrder()
+	}
+	if punches := b.status().Counters["hole_punches"]; punches < 256 {
+		t.Errorf("%d punches were enough, so the NAT called for no scan", punches)
+	}
+}
+
+func TestDoctorNamesTheNATsThatKeepAPairApart(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, lab.Options{})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	a, b := s.addBehind(behindRandom, "a", ours), s.addBehind(behindRandom, "b", ours)
+	wantOutput(t, a.command(1, "ping", b.Host.Overlay.String()), "both hosts are behind NATs, at least one changes ports, and it lists no relay")
+	if nat := a.status().Host.NAT; nat.Kind != api.NATChangesPorts || len(nat.Seen) != 1 {
+		t.Errorf("the NAT is %+v", nat)
 	}
 }
 

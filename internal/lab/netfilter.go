@@ -16,7 +16,7 @@ import (
 	"laneway/internal/lab/netns"
 )
 
-// NAT is a kind of address translation. Both kinds cover IPv4 and IPv6, and admit
+// NAT is a kind of address translation. All kinds cover IPv4 and IPv6, and admit
 // only packets from an address and port that the host has sent to.
 type NAT int
 
@@ -25,6 +25,7 @@ const (
 	NoNAT          NAT = iota
 	PortPreserving     // the public port is the host's own
 	RandomPorts        // a random public port for each destination
+	PortBlock          // the same from a block of 64, as a cloud gateway gives a host
 )
 
 // Firewall filters what arrives on a host's links. It drops silently.
@@ -91,7 +92,16 @@ func (h *Host) hangOnNAT() error {
 
 func (h *Host) masquerade(kind NAT) error {
 	chain := &nftables.Chain{Name: "nat", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityNATSource}
-	return setChain(h.edge.NS, chain, append(metaIs(expr.MetaKeyOIFNAME, []byte("outside\x00")), &expr.Masq{FullyRandom: kind == RandomPorts}))
+	masq := []expr.Any{&expr.Masq{FullyRandom: kind == RandomPorts}}
+	if kind == PortBlock {
+		const first, last = 20000, 20063
+		masq = []expr.Any{
+			&expr.Immediate{Register: 1, Data: binary.BigEndian.AppendUint16(nil, first)},
+			&expr.Immediate{Register: 2, Data: binary.BigEndian.AppendUint16(nil, last)},
+			&expr.Masq{FullyRandom: true, ToPorts: true, RegProtoMin: 1, RegProtoMax: 2},
+		}
+	}
+	return setChain(h.edge.NS, chain, append(metaIs(expr.MetaKeyOIFNAME, []byte("outside\x00")), masq...))
 }
 
 // ChangeMappings makes the host's NAT forget its mappings and hand out random

@@ -153,7 +153,7 @@ func (s scene) callSilentRelay(n int, idle time.Duration) int {
 	return queued
 }
 
-// Its notice of the caller draws no answer, so only its periodic check shows the loss.
+// Its notice of the caller draws no answer, so it does not see the loss.
 func TestLighthousesNoticeLeavesADeadPath(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		beacon, a, b := s.AddHost("lighthouse"), s.AddHost("a"), s.AddHost("b")

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/sim/tcp"
 )
@@ -45,12 +44,6 @@ func TestOnePathTakesFewNATSessions(t *testing.T) {
 
 func TestDownloadThroughANATFindsEveryPath(t *testing.T) {
 	eachSeed(t, func(s scene) { s.check(s.downloadOnEveryPath()) })
-}
-
-// A change to path control redraws this seed.
-func TestDownloadThroughANATNeverMissesAPath(t *testing.T) {
-	t.Parallel()
-	knownbug.Sometimes(t, "lanes-miss-by-chance", newScene(t, 23).downloadOnEveryPath())
 }
 
 func (s scene) downloadOnEveryPath() error {

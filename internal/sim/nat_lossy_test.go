@@ -26,12 +26,7 @@ func TestLightStreamOnLossyPathsTakesFewNATSessions(t *testing.T) {
 		}
 		s.AddFlow(server, client, 50*ms, 1200)
 		s.run(45 * second)
-		s.want(len(sessions) > 0, "the client sent nothing")
-		var symptom error
-		if len(sessions) > 40 {
-			symptom = fmt.Errorf("the stream took %d of the NAT's sessions", len(sessions))
-		}
-		knownbug.Sometimes(s, "lossy-network-fills-a-nat", symptom)
+		s.want(len(sessions) > 0 && len(sessions) <= 40, "the stream took %d of the NAT's sessions", len(sessions))
 	})
 }
 

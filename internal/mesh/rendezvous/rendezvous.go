@@ -21,6 +21,8 @@ const (
 	refusalLife = 10 * time.Second
 	// A host acts on messageRate messages a second. A lighthouse passes on any number, as it answers any number of queries.
 	messageRate = 200
+	// Others can have it send copyRate copies of message 1 a second, after copyBurst.
+	copyRate, copyBurst = 32, 512
 	// A message that equals the last, within copyTime, is a copy that came by another path.
 	copyTime = 100 * time.Millisecond
 )
@@ -44,12 +46,12 @@ type Mesh interface {
 // Agent plays each part: caller, callee and lighthouse.
 type Agent struct {
 	hostmap.Env
-	mesh     Mesh
-	messages *rate.Limiter
-	last     wire.Rendezvous
-	lastAt   mono.Time
-	refusals []refusal
-	scans    scans
+	mesh             Mesh
+	messages, copies *rate.Limiter
+	last             wire.Rendezvous
+	lastAt           mono.Time
+	refusals         []refusal
+	scans            scans
 }
 
 // refusal is that of a certificate which claimed an overlay address, and came from an underlay one.
@@ -60,7 +62,7 @@ type refusal struct {
 
 // New returns one with nothing under way.
 func New(env hostmap.Env, mesh Mesh) *Agent {
-	return &Agent{Env: env, mesh: mesh, messages: rate.NewLimiter(messageRate, messageRate)}
+	return &Agent{Env: env, mesh: mesh, messages: rate.NewLimiter(messageRate, messageRate), copies: rate.NewLimiter(copyRate, copyBurst)}
 }
 
 // Call tells a host that this one cannot reach it.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/wire"
@@ -161,7 +162,9 @@ func (a *Agent) after(d time.Duration, now mono.Time, do func(mono.Time)) {
 func (a *Agent) useScan(msg *wire.Rendezvous, now mono.Time) {
 	switch t := a.Table.Primary(msg.Peer); {
 	case t == nil:
-		a.mesh.DialFromPool(msg.Peer, msg.Seen, int(msg.Ports), now)
+		if hostmap.AllowN(a.copies, 1+int(msg.Ports), now) {
+			a.mesh.DialFromPool(msg.Peer, msg.Seen, int(msg.Ports), now)
+		}
 	case t.Relayed():
 		for _, route := range a.Self.Routes(msg.Seen, 1) {
 			a.Out.TestOn(t, route, now)
