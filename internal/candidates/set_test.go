@@ -27,7 +27,7 @@ func TestWhichOfferedAddressesMakePairs(t *testing.T) {
 		offer []string
 		pairs int
 	}{
-		{"the home, before a NAT", []string{"10.0.0.1"}, 1},
+		{"the primary path, before a NAT", []string{"10.0.0.1"}, 1},
 		{"that and IPv6", []string{"10.0.0.1", "2001:db8::1"}, 2},
 		{"two links", []string{"198.51.100.1", "192.0.2.1"}, 2},
 		{"none that may be sent to", []string{"192.0.2.66", "127.0.0.1", "0.0.0.0", "224.0.0.1", "255.255.255.255", "169.254.1.1", "ff02::1", "::"}, 1},
@@ -60,7 +60,7 @@ func TestLearntPairsAreBoundedAndMakeRoom(t *testing.T) {
 	}
 	now = now.Add(2 * stalePair)
 	if learn(); len(ps.Pairs) != 2 || ps.PairOf(from) == nil {
-		t.Errorf("%d pairs after the old addresses fell silent, want the home's and the new one", len(ps.Pairs))
+		t.Errorf("%d pairs after the old addresses fell silent, want the primary path's and the new one", len(ps.Pairs))
 	}
 }
 

@@ -13,8 +13,6 @@ import (
 
 // failover is what a driver keeps beside its path.Manager.
 type failover struct {
-	// These are when we last sent a Punch, and acted on one.
-	punchSent, punchHeard mono.Time
 	// sought is when a lighthouse last said that the peer is looking for us.
 	sought mono.Time
 	stream stream

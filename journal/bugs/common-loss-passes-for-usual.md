@@ -23,6 +23,8 @@ The last was not kept. Where every path is lossy it searches too much, and fails
 
 **Second fix, in part.** One fault's own probes could raise the mean too far. A path is now [judged against the best other](../peer-records.md#the-best-other-path). Faults that still lost packets after 3 s fell from 28 of 1,800 to 8.
 
-**Still open.** Those 8 were not traced. Until a search has found a sound path there is no best one.
+**Third fix.** Traces showed a flow going from one idle lane's lossy path to the next. Those are [now tested together](most-paths-lossy.md). The late faults went from 3 of 1,800 to none.
+
+**Still open.** That is too few to call it fixed. Until a search has found a sound path there is no best one.
 
 **Test.** `TestLossThatHasPassedDoesNotKeepASlowFlowOnALossyPath`, in `internal/sim`. `TestSlowFlowsLeaveSixLossyPathsOfEight` is an expected failure.

@@ -1,4 +1,4 @@
-# Open: a tunnel can open too many lanes, or miss a path
+# Open: a tunnel can open too many lanes
 
 **Found by** earlier runs of the simulation on other seeds than CI's three ([T5](../lasting-evidence.md)). A model ran six such tests again, on seeds 1 to 60.
 
@@ -9,6 +9,8 @@
 | `TestSlowFlowsLeaveALossyPathAndStayOffIt` | 6 | [Another bug](slow-flows-land-on-a-lossy-path.md) |
 | `TestLostFullSizeProbesTakeNoNATSessions`, `TestHeavyFlowsLeaveADeadOrLossyPath` and `TestTransfersToNebulaResumeAfterAnOutageBesideBursts` | 0 | They had failed on 2 seeds of 100, 2 of 600 and 1 of 600, so this does not show them mended |
 
-**Cause.** Neither of the first two was traced or looked for on real daemons, and no fix was tried.
+**The missed path** no longer shows, on 80 seeds, now that [paths into a NAT open as transfers begin](../nat-sessions.md). It was not traced. By arithmetic, the 48 that a host may hold still miss a route 1.3 times in 100.
 
-**Tests.** `TestStalledHostsNeverOpenMoreLanes` and `TestDownloadThroughANATNeverMissesAPath` have those seeds, as expected failures.
+**The extra lanes** have not been traced or looked for on real daemons.
+
+**Test.** `TestStalledHostsNeverOpenMoreLanes` has two such seeds, as an expected failure.

@@ -1,4 +1,4 @@
-# Open: a light stream on a lossy network takes many of a NAT's sessions
+# A light stream on a lossy network took many of a NAT's sessions
 
 **Found by** a tester (a model): `verify4-light-stream-on-lossy-network-fills-nat`. Release b7a7fb0 has it too.
 
@@ -19,4 +19,15 @@ After 0.6 s `openForSearch` asks the peer to open 48 ports, twice, and it opens 
 
 None was kept. Each slows a failover, to save sessions that expire by themselves.
 
-**Test.** `TestLightStreamOnLossyPathsTakesFewNATSessions`, marked as a known bug.
+**Fix.** A request [states a total](../nat-sessions.md), so repeated searches reuse the same 36 paths. Only an outage, or loss of over 15%, asks for more.
+
+| Heavy loss is judged by | Runs with over 40 sessions, of 150 |
+|---|---|
+| Nothing: before | About 130 |
+| The link's probes | 10 |
+| The same, with few probes from our pool, which the NAT keeps out | 4 |
+| The probes, and the lanes' data too | 0 |
+
+At 5% loss the link's record showed 37%. A probe that was kept out counted against its path once that had been opened, and one lost Report probably took many echoes with it.
+
+**Test.** `TestLightStreamOnLossyPathsTakesFewNATSessions` showed the bug on 52 seeds of 60.

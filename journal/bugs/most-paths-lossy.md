@@ -34,4 +34,13 @@ Wrong guesses, each beside the second row: more copies of a Punch (21), not coun
 **Still open.** The last misses were not traced. The test's own scene had 10 in 400, down from 142, and now has 2 in 160.
 Judging a path [against the best other](../peer-records.md#the-best-other-path) took it from 14 in 400 to 9, which may be chance.
 
+**With lanes on the hops** it was 13 in 300, and traces showed two more causes.
+
+| Cause | Fix | Of 300 |
+|---|---|---|
+| Idle lanes were tested only for dead paths, so flows found the lossy ones in turn | A move off a lossy path has them tested for loss | 11 |
+| A lane opened on a lossy path, and idle lanes held the good ones | Its flows go to the others once the base has answered 37 probes in a row. On a lossy link, a lane's first path is tested for loss | 6 |
+
+These counts are small, and only the whole fall is likely to be more than chance.
+
 **Test.** `TestRelayedPairBehindNATsFindsTheOneSoundPath`, in `internal/sim`, fails at over 4 misses in any of four batches of 40. Any fewer are an expected failure.

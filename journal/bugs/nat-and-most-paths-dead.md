@@ -18,4 +18,8 @@ A relayed pair behind two such NATs needs both hops. Under a steady stream, with
 
 A Hello now [names 16 of the client's ports](two-nats-dead-both-ways.md). Behind a NAT that keeps ports, the misses went from 46 of 100 to 40, which may be chance. Behind one that does not, they stay at 44.
 
+The last row has since been built, for a host that knows that it is behind a NAT: a tunnel [outranks the budget of sessions](../nat-sessions.md). The test has no lighthouse, so it does not show that.
+The server also tries the 16 ports as soon as the client says that it hears nothing, and not at its next round. Misses behind a NAT that keeps ports went from 11 of 60 to 8, which may be chance. Behind one that does not they stay at 24.
+There 99% would take 290 sessions, which no rationed gateway has.
+
 **Test.** `TestLightStreamIntoANATFindsTheLastPath`, an expected failure.

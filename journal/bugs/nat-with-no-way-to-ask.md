@@ -17,7 +17,7 @@ Three are now shown anew when the peer's Hello names other search ports, as it n
 **A regression,** from the same tester (`vnat-spare-punches-count-as-drops`). Where only `listen.port` has a route, each such punch counted as a `forbidden` drop. Only permitted paths are now punched.
 The test is `TestOnlyPermittedPathsAreKeptOpen`.
 
-**Cost.** Three more sessions in the NAT for each such tunnel, and three one-byte datagrams at each check. A host does not know whether it has a NAT, so one without pays too.
+**Cost.** Three more sessions in the NAT for each such tunnel, and three one-byte datagrams at each check. A host with no NAT pays too, as it may have a firewall. With two Laneway lighthouses, one spare path does in place of three.
 
 **Still open.** All four paths may be dead, as one in 512 are with one path of eight. The peer may miss the three probes, and forgets them at an upgrade.
 A Nebula lighthouse has only one path.
@@ -34,6 +34,8 @@ Each row has 60 simulated runs, with both kinds of NAT and no lighthouse. "Never
 It was not kept. At the routine interval it breaks the promise in 25 runs of 60 with one dead path, which is far likelier. At 2 s, 10,000 idle hosts would send a lighthouse's control goroutine 5,000 probes a second.
 **The guess that it would cure the bug was wrong too.** 17 runs never resumed. They were not traced; [a search with no data behind it](nat-and-most-paths-dead.md) probably opens too few paths.
 The cure needs probes that the data threads answer, a host that knows whether it has a NAT, and a wider search, together.
+
+A host now knows whether it has a NAT, and a sender's [call through a lighthouse](../nat-traversal.md) takes that lighthouse's spare paths too, which nothing did before. The test has no lighthouse, and still misses in 85 runs of 120.
 
 **Tests.** `TestIdlePathIntoANATIsLeftWithNoLighthouse` and `TestIdlePathIntoANATIsLeftThoughTheLighthousesIsDeadToo` failed on every seed. `TestIdlePathsIntoANATAreLeftThoughAllAreDead` is an expected failure.
 `TestIdleTunnelSendsOnlyPunches` now holds each of exactly four ports to the count that it allowed the one.

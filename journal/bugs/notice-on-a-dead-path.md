@@ -1,4 +1,4 @@
-# Open: a lighthouse's notice of a caller stays on a dead path
+# A lighthouse's notice of a caller stayed on a dead path
 
 **Found by** the `record3` tester, a model: `record3-relay-request-stays-on-dead-path --nat --hop 14`. Promises B4, C6.
 
@@ -9,6 +9,9 @@
 **An attempt.** Queries were left to the control goroutine, and each notice to a Laneway was awaited as a relay's request is (`awaitAnswer`). The test then passed on 3 seeds of 3.
 It was dropped: a paused host was sent more probes than promised (`TestPausedHubBehindANATIsSentNoMoreProbes`), every query for an idle host would cost a search, and a lighthouse would answer on one thread.
 
-**Untried.** Awaiting only a notice that follows an unanswered one by 250 ms, as a caller's second query does. That needs an event from the plane, and a bound for a site's restart.
+**Fix.** A caller whose first tries fail [calls through the lighthouse](../nat-traversal.md). Such calls are rare, so the control goroutine passes each on by the host's spare paths too. Nothing is awaited, and no search begins.
+A sender does the same when its path to an idle peer has died. A first version did so for any silent peer, and a paused one was again sent more than promised: 59 datagrams for 56.
 
-**Test.** `TestLighthousesNoticeLeavesADeadPath`, in `internal/sim`, is the expected failure. It stalls for 6.7 to 6.9 s.
+**Left.** A Nebula caller or lighthouse has no such call, and a host without `punchy.punch` has no spare paths.
+
+**Test.** `TestLighthousesNoticeLeavesADeadPath`, in `internal/sim`, stalled for 6.7 to 6.9 s before.

@@ -1,4 +1,4 @@
-# Open with Nebula: a new relayed flow waits up to 6 s if an idle hop's path is dead
+# A new relayed flow waited up to 6 s if an idle hop's path was dead
 
 **Found by** the `record3` tester, a model: `record3-relay-request-stays-on-dead-path`. Promises B4, C6, D5. b7a7fb0 has it too.
 
@@ -22,6 +22,7 @@ Only the relay searches there, however many call, so that hop is checked again. 
 
 **Tried,** in the simulation: a later check toward Nebula. Both delays end the stall within 3 s, but only move the overflow. With 1.25 s, a silence of 2 s draws 276 datagrams. With 2 s, one of 2.8 s draws 312, in place of 108.
 
-**Left to try.** Send each repeat of the request by another path, in place of a search. Nebula roams to the source of each, so the tunnel must follow its answer. Or send no repeats during the search, and keep its rounds at two probes.
+**Fix toward a Nebula relay.** Silence cannot tell a paused relay from a dead path, and an answer elsewhere can. Each unanswered request is followed by one probe from a pool port, which draws a recv_error and moves nothing.
+Only that answer starts the search. A paused relay is sent one more datagram for each request, at most. One that sends no recv_errors is as slow as before.
 
-The first test's case `to a Nebula` is an expected failure.
+The first test's case `to a Nebula` was an expected failure. It and the test of the socket pass 30 seeds.
