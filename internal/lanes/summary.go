@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -79,9 +80,11 @@ func (h *lossHistory) wentOn(sent, lost uint64, now mono.Time) bool {
 	return now.Sub(h.at) < lossMemory && due >= shareLost && float64(lost-h.lostAt) >= due/2
 }
 
-// disproves reports whether so many datagrams with no loss fill a share, or would have filled two at the rate on record.
+// disproves reports whether so many datagrams with no loss fill a share, or would have filled two at the least rate on record.
+// The median of so few losses can be too high by half.
 func (h *lossHistory) disproves(clean uint64) bool {
-	return clean >= shareSent || float64(clean)*h.median() >= 2*shareLost
+	least := cmp.Or(float64(slices.Min(h.shares[:])), h.median()) // a burst leaves some shares empty
+	return clean >= shareSent || float64(clean)*least >= 2*shareLost
 }
 
 // fellShort reports whether a whole share of light traffic has had three shares' worth of losses fewer than were due.
@@ -154,6 +157,9 @@ func (k *driver) summarise(now mono.Time) mono.Time {
 		})
 	}
 	k.tell(&msg, now)
+	if s.txLoss.median() > path.FairLoss { // or a run of lost ones would pass for the end of the loss
+		k.tell(&msg, now)
+	}
 	return now.Add(slowInterval)
 }
 

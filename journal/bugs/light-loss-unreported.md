@@ -26,3 +26,6 @@ The time of the last loss was not chosen as its age, as one stray loss would mak
 
 **Tests.** `TestSteadyLossOutlastsThePausesOfLightTraffic`, `TestSteadyLossIsReportedBetweenTwoLosses`, `TestLossOfABurstIsNotLeftToLightTraffic` and `TestOneLossDoesNotBringBackAnOldBurst`.
 `TestTheFigureOfARecentBurstSaysWhenItWasMeasured` replaces an expected failure that wanted the figure gone 13 s after its fault. `TestLossOfLightTrafficIsReportedWithItsAge` has the words.
+
+**Two false all-clears** showed when a change to path control redrew these tests' losses. At 15% loss, 49 datagrams in a row arrived, which disproved a median of 20%. The least share now counts instead.
+And a receiver heard no Summary for 5.4 s, so under heavy loss each is now sent twice. Over 40 seeds, those failures went from 3 to 0. One false alarm at 2% loss remains, on seed 10.
