@@ -13,14 +13,14 @@ const (
 	// lateness is how much of a late timer's delay is made up for.
 	lateness = 1500 * time.Microsecond
 	// minAckEvery spares a slow leg's CPU, and maxAckEvery bounds the burst that one acknowledgement releases.
-	minAckEvery, maxAckEvery = 16 * Datagram, 4 * superPacket
+	minAckEvery, maxAckEvery = 16 * Datagram, 16 * superPacket
 )
 
 // AckEvery returns after how many bytes to ask for an acknowledgement. It is at most half the window.
 // Unasked, the peer sends one at a gap, or wire.MaxAckDelay after a datagram.
 func (c *Controller) AckEvery() int {
 	w := c.Window()
-	return min(max(w/16, minAckEvery), w/4, maxAckEvery)
+	return min(max(w/16, minAckEvery, int(c.rate*lateness.Seconds())), w/4, maxAckEvery)
 }
 
 // Room returns how much may leave now, which the caller rounds up to whole datagrams. If that is

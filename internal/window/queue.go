@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// queueTarget is how long a flow's packets may keep waiting for the window, beside a round trip.
+	// queueTarget is how long a flow's packets may keep waiting for the window on a long path, beside a round trip.
 	queueTarget = 10 * time.Millisecond
 	// turnTarget is for a flow with less than a super-packet queued, which mostly waits for other flows' turns.
 	// To slow it would make its packets small, and so costly.
@@ -23,7 +23,7 @@ func (c *Controller) MaxWait() time.Duration {
 	return minRTO + 2*rtt
 }
 
-// MaxBacklog returns how much may wait: what can leave within MaxWait. The newest is refused, since TCP puts the retransmission that it needs most first.
+// MaxBacklog returns how much may wait: what can leave within MaxWait. Later packets are dropped, since TCP puts the retransmission that it needs most first.
 func (c *Controller) MaxBacklog() int { return int(c.pace() * c.MaxWait().Seconds()) }
 
 // Queue decides when one flow's queue at the sender tells TCP to slow down. Its zero value is ready for use.
@@ -38,7 +38,8 @@ type Queue struct {
 // If it says so the packet, which may be a super-packet, is marked with CE, or else dropped.
 func (q *Queue) Signals(c *Controller, waited time.Duration, size, behind int, now mono.Time) bool {
 	rtt, _ := c.RTT()
-	allowed := queueTarget + rtt
+	// A short path's own queue is enough for that, and a packet that need not wait is sealed from the cache.
+	allowed := min(queueTarget+rtt, 3*max(0, rtt-minSpan))
 	if behind < superPacket {
 		allowed = turnTarget + rtt
 	}
@@ -46,7 +47,7 @@ func (q *Queue) Signals(c *Controller, waited time.Duration, size, behind int, n
 	case c.PassedOn() > q.passed:
 		q.passed = c.PassedOn()
 		return true
-	case waited < allowed || behind == 0 || waited.Seconds()*c.rate < c.fair.size/2:
+	case waited < allowed || behind == 0 || (waited+minSpan).Seconds()*c.rate < c.fair.size/2:
 		q.above = 0
 	case q.above == 0:
 		q.above = now
