@@ -1,8 +1,6 @@
 package candidates
 
 import (
-	"slices"
-
 	"laneway/internal/mono"
 	"laneway/internal/underlay"
 	"laneway/internal/wire"
@@ -27,7 +25,7 @@ func (ps *Set) Reflect(r wire.Reflection) {
 	switch ps.Peer = r; {
 	case !r.Seen.IsValid() || ps.host.Owns(r.Seen.Addr()):
 		ps.OwnNAT = wire.NoNAT
-	case slices.Contains(ps.host.Pool, r.Seen.Port()):
+	case r.Seen.Port() == ps.host.Pool[0] || r.Seen.Port() == ps.host.Pool[ps.Primary.Port]:
 		ps.OwnNAT = wire.KeepsPorts
 	default:
 		ps.OwnNAT = wire.ChangesPorts
