@@ -19,6 +19,8 @@ type failover struct {
 	// listened is when listen last sent a probe with no data outstanding, shown when showAddress last sent a test,
 	// missed when a stream was last found to have stopped, and requested when the mesh last asked for an answer.
 	listened, shown, missed, requested mono.Time
+	// reset is when HeardReset last counted.
+	reset mono.Time
 	// queries spaces those of announce.
 	queries path.Backoff
 	// inUse is the room for path.View.Lanes.
@@ -88,6 +90,9 @@ func (k *driver) manage(now mono.Time) mono.Time {
 			}
 		}
 		return mono.Never
+	}
+	if k.awaitsNewTunnel(now) {
+		return k.failover.reset.Add(resetPause)
 	}
 	next, searching := mono.Never, k.manager.Tried() != nil
 	k.sizeMTU(now)
