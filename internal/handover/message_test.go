@@ -19,6 +19,7 @@ const released = "testdata/version1.gob"
 
 var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotAfter"),
+	cmpopts.IgnoreFields(Lane{}, "Pace"),
 	cmpopts.IgnoreFields(State{}, "FirstCalls"),
 	cmpopts.IgnoreFields(Order{}, "Streams", "Channels", "HeldFrames"),
 	cmpopts.IgnoreFields(Setup{}, "Blocklists", "Paths"),

@@ -408,6 +408,7 @@ type Lane struct {
 	Steered          bool
 	Path             Path
 	RTT, MinRTT      time.Duration
+	Pace             Pace
 	Flows            []SentFlow
 	// Before counts the datagrams of our earlier legs. Reached and Count are from the peer's last report.
 	Before         uint64
@@ -421,6 +422,12 @@ type Lane struct {
 	FirstLeg int
 	Ended    uint32
 	Legs     []Leg
+}
+
+// Pace is the bytes a second that a leg's streams have had acknowledged, or 0, and its round trip with no queue.
+type Pace struct {
+	Rate float64
+	RTT  time.Duration
 }
 
 // Leg is one of the peer's legs.

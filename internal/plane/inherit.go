@@ -214,6 +214,9 @@ func (sv *Saver) lane(l *Lane) handover.Lane {
 	if leg := l.tx.Load(); leg != nil {
 		saved.NextLeg, saved.Before, saved.Bytes = int(leg.leg)+1, l.Sent().Before, leg.bytes.Load()
 		saved.Datagrams, saved.Steered, saved.Path, saved.Flows = leg.next.Swap(leg.limit), !leg.retired.Load(), leg.path.Save(), sv.sent[leg]
+		if lw := leg.window.Load(); lw != nil {
+			saved.Pace = lw.Window.Save()
+		}
 	}
 	for _, r := range l.legs() {
 		saved.Legs = append(saved.Legs, handover.Leg{Number: r.leg, Window: r.save()})
@@ -341,6 +344,9 @@ func (l *Lane) inheritLeg(saved *handover.Lane, ports int, now mono.Time) {
 	}
 	leg := l.newLeg(uint16(saved.NextLeg-1), path)
 	leg.inherit(handover.Counters{Send: saved.Datagrams, Bytes: saved.Bytes})
+	if ok && saved.Pace.Rate > 0 {
+		leg.openWindow().Window.Resume(saved.Pace)
+	}
 	if l.tx.Store(leg); !saved.Steered {
 		leg.retire(0)
 	}

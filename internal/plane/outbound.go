@@ -199,7 +199,10 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 			t, version = f.tunnel, f.version
 		}
 		f.version = version
-		if f.due(t, now) {
+		if f.stream != nil {
+			f.stream.Retries.Note(&it.Super)
+		}
+		if f.due(t, now) || f.stream != nil && f.stream.Retries.Repeated() {
 			it = o.review(it, f, &key, t, now)
 		}
 	}
@@ -337,9 +340,7 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 	}
 	leg := t.legOf(f.chooseLane(t, now)).classOf(it, f.place.Heavy(), now)
 	if f.stream != nil {
-		o.applyInput() // as it may end, with what it has queued
-		o.lockStreams(nil)
-		if f.moveStream(leg, now) {
+		if o.moveStream(f, leg, now) {
 			f.reviewFloor(key, now)
 			f.spreadStream(now)
 		} else {

@@ -64,6 +64,6 @@ func (in *Inbound) heardAck(d *datagram, now mono.Time) {
 			return
 		}
 	}
-	a.lane, a.at = l, now
+	a.lane, a.stamp, a.at = l, d.stamp, now
 	in.input.acks = append(in.input.acks, *a)
 }

@@ -3,7 +3,6 @@ package plane
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/packet"
@@ -15,10 +14,6 @@ import (
 // A TCP transfer to a peer that has agreed to it crosses as a stream (package repair). Its packets wait for their leg's window, and
 // what is lost of them is sent again. To the order guard a stream is one generation, whichever legs it takes. See journal/repair.md.
 
-// maxStall is how long a stream may have been stalled and still take a packet. TCP has timed out by then, and sends all again.
-// Its retry leaves a tail instead, which lasts for longer than the stream would.
-const maxStall = time.Second
-
 // peerStreams is the streams to and from one peer. They outlive its tunnels.
 type peerStreams struct {
 	// agreed is the epoch of the peer's run that takes streams, or 0.
@@ -28,6 +23,7 @@ type peerStreams struct {
 	// awaiting has the legs with chunks in flight, which an Ack may name.
 	awaiting map[legName]*legWindow
 	kept     repair.Share
+	hostWait hostWait
 	from     repair.Receiver
 }
 
@@ -46,7 +42,8 @@ func (s *sender) continues(from *sender) bool {
 
 // startsStream reports whether f, which has none, should begin one with the item.
 func (f *flow) startsStream(it *item, leg *sender) bool {
-	return f.place.Heavy() && it.Info.Proto == packet.TCP && len(it.Data) >= place.FullSegment && it.SegmentLen() >= minSlice && leg.takesStreams()
+	return f.place.Heavy() && it.Info.Proto == packet.TCP && len(it.Data) >= place.FullSegment && it.SegmentLen() >= minSlice &&
+		leg.takesStreams() && leg.lane.tunnel.peer.streams.pressure() < beginBelow
 }
 
 // beginStream follows moveTo, whose generation the stream takes.
@@ -64,16 +61,19 @@ func (f *flow) streamOver(now mono.Time) bool {
 }
 
 // moveStream takes f to a leg, unless its stream has to end, or can because the transfer is over. spreadStream must follow.
-func (f *flow) moveStream(leg *sender, now mono.Time) bool {
-	if f.streamOver(now) || !leg.continues(f.leg) {
-		return false
-	}
+func (o *Outbound) moveStream(f *flow, leg *sender, now mono.Time) bool {
 	streams := &f.tunnel.peer.streams
-	streams.mu.Lock()
-	defer streams.mu.Unlock()
-	if !f.place.Heavy() && f.stream.Empty() || f.stream.Stalled(now) > maxStall {
-		f.stream.End()
-		return false
+	over, light, short := f.streamOver(now) || !leg.continues(f.leg), !f.place.Heavy(), streams.pressure() > endAbove
+	if over || light || short || f.stream.Retries.Repeated() {
+		o.applyInput() // as it may end, with what it has queued
+		o.lockStreams(streams)
+		defer o.lockStreams(nil)
+		if light && f.stream.Empty() || f.stream.Futile(now) {
+			f.stream.End()
+		}
+		if over || f.stream.Ended() || short && !f.stream.Backlogged() {
+			return false
+		}
 	}
 	f.tunnel, f.leg = leg.lane.tunnel, leg
 	return true
@@ -104,5 +104,6 @@ func (o *Outbound) forward(it *item, f *flow, now mono.Time) {
 }
 
 func (o *Outbound) push(f *flow, r repair.Record, segments int, now mono.Time) {
+	r.Retry = f.stream.Retries.Latest()
 	o.input.records = append(o.input.records, readRecord{r, f.stream, &f.tunnel.peer.streams, segments, now})
 }

@@ -32,7 +32,8 @@ type readRecord struct {
 type readAck struct {
 	wire.Ack
 	lane *Lane
-	at   mono.Time
+	// It reached the kernel at stamp, and was read at at.
+	stamp, at mono.Time
 }
 
 // nextAck returns room behind acks, with the ranges of an earlier one.
@@ -63,6 +64,8 @@ func (w *writer) applyInput() {
 		if lw := ps.awaiting[legName{a.lane, a.Leg}]; lw != nil {
 			lw.planning = true
 			lw.Acknowledge(&a.Ack, a.at)
+			rtt, _ := lw.Window.RTT()
+			ps.hostWait.note(a.Held+a.at.Sub(a.stamp), rtt)
 			w.touch(lw)
 		}
 		a.lane = nil

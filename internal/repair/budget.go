@@ -18,6 +18,12 @@ type Share struct {
 	used atomic.Int64
 }
 
+// Fullness returns 0 for an empty Share, and about 1 for one that can take no more.
+func (s *Share) Fullness() float64 {
+	used := s.used.Load()
+	return 2 * float64(used) / float64(max(1, MaxBytes-s.Of.used.Load()+used))
+}
+
 func (s *Share) take(bytes int) bool {
 	n := int64(bytes)
 	if s.used.Load()+n > MaxBytes-s.Of.used.Load()-n {

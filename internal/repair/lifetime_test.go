@@ -1,8 +1,12 @@
 package repair
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
+
+	"laneway/internal/packet"
+	"laneway/internal/wire"
 )
 
 func TestAStreamEndsOnlyOnceItHasStoppedAdvancing(t *testing.T) {
@@ -47,11 +51,13 @@ func TestAFullQueueKeepsRetriesAndTheNewestPacket(t *testing.T) {
 		}
 	}
 	for _, seq := range []int{0, 60000, 120000} {
-		s.Push(record(seq, 60000), l.now)
+		r := record(seq, 60000)
+		r.Retry = seq == 0
+		s.Push(r, l.now)
 	}
 	var kept []uint32
 	for _, r := range s.waiting.all() {
-		kept = append(kept, r.first/60000)
+		kept = append(kept, binary.BigEndian.Uint32(r.bytes[wire.RecordHeaderLen+packet.IPv4HeaderLen+4:])/60000)
 	}
 	if !slices.Equal(kept[len(kept)-2:], []uint32{0, 2}) {
 		t.Errorf("the queue has the packets %v", kept)

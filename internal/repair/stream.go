@@ -15,16 +15,16 @@ import (
 
 // Record is a packet as it lies in a stream.
 type Record struct {
+	// Retry says that it begins a retransmission.
+	Retry bool
+
 	buffer   *Buffer
 	bytes    []byte
 	segments int
 	width    int   // the length of its longest segment
 	ecn      uint8 // as it was read
-	// TCP's sequence numbers run from first up to next. A retry begins below the end of the packet before it.
-	first, next uint32
-	retry       bool
-	queued      mono.Time
-	offset      uint64 // set when its first byte is sent
+	queued   mono.Time
+	offset   uint64 // set when its first byte is sent
 }
 
 // Copy makes a Record of p, which is s's packet or one cut from it. The segment size is as in a wire.PayloadHead.
@@ -45,7 +45,6 @@ func newRecord(s *offload.Super, b *Buffer, bytes []byte, segment int) Record {
 	binary.BigEndian.PutUint16(bytes, uint16(len(p)))
 	binary.BigEndian.PutUint16(bytes[2:], uint16(segment))
 	r := Record{buffer: b, bytes: bytes, segments: 1, width: s.SegmentLen(), ecn: packet.ECN(p)}
-	r.first, r.next = s.Sequence()
 	if segment != 0 {
 		r.segments = s.Segments()
 	}
@@ -61,6 +60,8 @@ type Stream struct {
 	Wait wire.Wait
 	// Tunnel is for the caller to name the one that it began on.
 	Tunnel uint64
+	// Retries belongs to the thread that reads the flow, and needs no lock.
+	Retries Retries
 
 	share *Share
 	ended atomic.Bool
@@ -75,7 +76,6 @@ type Stream struct {
 	waiting      fifo[Record]
 	waitingBytes int
 	queue        window.Queue
-	next         uint32 // as in the last Record that was pushed
 
 	// kept has the records with offsets, from the first that is not wholly acknowledged. They end at end.
 	kept fifo[Record]
@@ -98,11 +98,10 @@ func NewStream(id uint64, wait wire.Wait, share *Share, leg *Leg) *Stream {
 // A full queue drops the packet before r. The newest always arrives, so that TCP learns of the others' loss without a timeout.
 // A retry is spared too. The receiving program reads nothing without it, and each further try would wait out the queue again.
 func (s *Stream) Push(r Record, now mono.Time) bool {
-	r.retry, s.next = int32(r.first-s.next) < 0, r.next
 	if s.Empty() {
 		s.advanced = now
 	}
-	if n := s.waiting.len(); !s.hasRoom() && !s.waiting.all()[n-1].retry {
+	if n := s.waiting.len(); !s.hasRoom() && !s.waiting.all()[n-1].Retry {
 		last := s.waiting.popLast()
 		s.waitingBytes -= len(last.bytes)
 		s.drop(last)
@@ -123,6 +122,15 @@ func (s *Stream) Push(r Record, now mono.Time) bool {
 
 // Empty reports whether all that it took has been acknowledged or dropped.
 func (s *Stream) Empty() bool { return s.waiting.len()+s.kept.len() == 0 }
+
+// Backlogged reports whether more than a batch is waiting.
+func (s *Stream) Backlogged() bool { return s.waitingBytes > maxBatch }
+
+// Futile reports whether TCP keeps timing out behind old packets. The path may be dead. Or it is slow, and they lie beyond
+// one that was dropped, so that the receiving program can read none of them. Either way TCP is ready to send them all again.
+func (s *Stream) Futile(now mono.Time) bool {
+	return s.Retries.Repeated() && s.kept.len() > 0 && now.Sub(s.kept.first().queued) > 2*s.maxWait()
+}
 
 // Stalled returns for how long s has not advanced, beyond the longest wait for the window.
 // Age alone is no reason to give up: TCP would have to send the same bytes over the same path, after a timeout.
@@ -244,8 +252,8 @@ func (s *Stream) dequeue(sub *subflow, now mono.Time) {
 	s.waitingBytes -= len(r.bytes)
 	// A packet that will arrive no later than it would have by an idle leg has met no congestion.
 	waited := now.Sub(r.queued) + sub.Lag - s.maxLag
-	signal := !r.retry && s.queue.Signals(w, waited, len(r.bytes), s.waitingBytes, now)
-	stale := waited > w.MaxWait() && s.waitingBytes > 0 && (!r.retry || waited > 2*Lifetime)
+	signal := !r.Retry && s.queue.Signals(w, waited, len(r.bytes), s.waitingBytes, now)
+	stale := waited > w.MaxWait() && s.waitingBytes > 0 && (!r.Retry || waited > 2*Lifetime)
 	if stale || signal && r.ecn == packet.NotECT {
 		s.drop(r)
 		return
