@@ -69,8 +69,8 @@ func (t *Table) Lookup(f *packet.Flow) (via netip.Addr, others []netip.Addr, ok 
 	return via, others, true
 }
 
-// SharesRoute reports whether a peer is one of several gateways of some route.
-func (t *Table) SharesRoute(peer netip.Addr) bool { return t.sharing[peer] }
+// SharesRoute reports whether a peer is one of several gateways of some route. A nil Table has none.
+func (t *Table) SharesRoute(peer netip.Addr) bool { return t != nil && t.sharing[peer] }
 
 // Ignores reports whether f goes to this host's own address, or is a broadcast
 // or multicast that the configuration drops. Lookup fails for such a flow, but
