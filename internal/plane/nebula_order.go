@@ -103,10 +103,15 @@ func (r *ranking) mayTakeTop(t *Tunnel, d *datagram) bool {
 	case d.stamp < r.latest.get() && (t.Ranked() || d.stamp.Add(r.lead(&d.from)) < r.latest.get()):
 		return false
 	case t.Ranked():
-		return d.from == r.via || since > nebulaOverlap
+		return oneWay(d.from, r.via) || since > nebulaOverlap
 	default:
-		return d.from == r.via || since >= nebulaSkew
+		return oneWay(d.from, r.via) || since >= nebulaSkew
 	}
+}
+
+// oneWay reports whether two paths keep one order. A relay's entry is replaced with the tunnel to that relay, and its frames stay in order.
+func oneWay(a, b Path) bool {
+	return a == b || a.Relay != nil && b.Relay != nil && HopOf(a).peer == HopOf(b).peer
 }
 
 // nebulaRank returns the rank of data arriving on a Nebula peer's tunnel, or 0 if it has no place in the order.

@@ -39,5 +39,11 @@ Where the network itself reorders, a sender that went A, A, B and one that went 
 | Nebula goes back while our close is on its way | That data is dropped: a round trip's at most |
 | It goes back and comes forward again, all before we have its reply | What it sent on A is dropped |
 
-**Seen once, and not traced.** `TestRelayedNebulaOutlivesTheRenewalsOfAHostWithTwoAddresses` failed at 42f5df2, on a busy machine, with `LANELAB_SEED=220699287`. The renewing host dropped 50 datagrams of one relayed 1.10.3 as `late`,
-in a hole of 509 ms, which is far longer than a brief return. Nothing else was dropped, so the relay was not lost. The test then passed 20 runs of 20, both at d7a412f and at 6848202.
+## A return while our relay entry moves
+
+Two tests with relayed 1.10.3 each failed once on a busy machine. The renewing host dropped 50 and 56 datagrams as `late`, in a hole of over 500 ms.
+
+**Cause.** A return is believed only if it comes by the top tunnel's path. A host that renews also replaces its tunnel to the relay, and the new entry counted as another path.
+Both tests renew so. The cause was found by reading and repeated in a unit test, not traced in the failed runs.
+
+**Fix.** Entries at one relay are one path. `TestRelayedNebulaGoesBackAsOurEntryMoves`, in `internal/plane`, lost 60 packets of 70 before.
