@@ -49,6 +49,7 @@ type Flow struct {
 	share             uint32 // its number among the light flows that have been dealt out
 	sent              uint8  // packets, up to exchangePackets
 	stream, opens     bool
+	bulk              bool    // see CountBulk
 	heavy             *member // nil while light
 }
 
@@ -60,6 +61,9 @@ func (f *Flow) Count(bytes, packets int) {
 
 // CountCall says that some bytes, which Count has been given, were a TCP segment with PSH, shorter than FullSegment. A transfer has more to send than that.
 func (f *Flow) CountCall(bytes int) { f.calls += bytes }
+
+// CountBulk says that what the flow is about to send is part of a transfer, however little it is. That makes it heavy.
+func (f *Flow) CountBulk() { f.bulk = true }
 
 // Heavy reports whether the flow has a place of its own.
 func (f *Flow) Heavy() bool { return f.heavy != nil }
@@ -94,7 +98,9 @@ func (f *Flow) Carry(lane int, now mono.Time) {
 // established reports whether the flow is past its start, so that its rate is what it wants.
 func (f *Flow) established(now mono.Time) bool { return now.Sub(f.began) > heavyGrace }
 
-func (f *Flow) passedMark() bool { return f.ahead+f.bytes >= heavyBytes || f.packets >= heavyPackets }
+func (f *Flow) passedMark() bool {
+	return f.bulk || f.ahead+f.bytes >= heavyBytes || f.packets >= heavyPackets
+}
 
 // member is a heavy flow, as the Placer sees it under its lock.
 type member struct {

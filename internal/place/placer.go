@@ -211,7 +211,7 @@ func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 		}
 		lane = cmp.Or(p.openingLane(f, now), lane)
 	}
-	f.bytes, f.packets, f.calls, f.since, f.due = 0, 0, 0, now, now.Add(period)
+	f.bytes, f.packets, f.calls, f.bulk, f.since, f.due = 0, 0, 0, false, now, now.Add(period)
 	return lane, turned
 }
 
@@ -234,7 +234,7 @@ func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
 	if m.chatty = m.isChatty(); now.Sub(m.ended) > absent {
 		m.ended = 0 // it is still sending, so its ports serve another connection
 	}
-	to, faded := m.lane, m.faded(p.heavyRate(), now)
+	to, faded := m.lane, !f.bulk && m.faded(p.heavyRate(), now)
 	switch {
 	case faded:
 		to = Base

@@ -70,6 +70,10 @@ func (w *writer) frameOnLane(r *Relay, remote wire.Index, channel uint8, datagra
 	q, key := r.hop.channels(), wire.FrameFlow(r.target, channel)
 	q.mu.Lock()
 	f := q.flowOf(&key)
+	// A striped transfer begins with little on each channel. Left on the base, they would show its sender one queue.
+	if h, err := wire.ParseHeader(datagrams[0]); err == nil && h.IsChunk() {
+		f.place.CountBulk()
+	}
 	var markers *sendBatch
 	if t := f.hopFor(r, now); f.due(t, now) {
 		markers = w.reviewChannel(f, &key, t, now)

@@ -136,3 +136,55 @@ func TestRelayedPingCostsNoControl(t *testing.T) {
 		s.want(seen < pings*(needed+1), "%d pings took %d datagrams", pings, seen)
 	})
 }
+
+// relayedTransfers starts every host, and some transfers.
+func (s scene) relayedTransfers(a, b *sim.Host, n int) (transfers []*sim.Transfer) {
+	s.startAll()
+	s.run(second)
+	for range n {
+		transfers = append(transfers, s.AddTransfer(a, b, sim.TransferOptions{}))
+	}
+	return transfers
+}
+
+func TestRelayedTransfersTakeManyLossyPaths(t *testing.T) {
+	for name, connections := range map[string]int{"eight": 8, "one, striped": 1} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				a, b, _ := s.addRelayedPair()
+				a.Config.Lanes.Stripe = connections == 1
+				link := metroLink
+				s.Net.SetAll(link)
+				transfers := s.relayedTransfers(a, b, connections)
+				s.run(second) // as TCP sees any loss before its stream begins
+				link.Loss = 0.005
+				s.Net.SetAll(link)
+				s.run(3 * second)
+				filled := s.pathsFilled(second, transfers...)
+				s.want(filled > 1.5, "they filled %.1f paths", filled)
+			})
+		})
+	}
+}
+
+// The relay has no queue, so it is the sender's windows that must hold back.
+func TestSenderKeepsToWhatASlowerSecondHopCarries(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, _ := s.addRelayedPair()
+		s.Net.SetAll(metroLink)
+		transfers := s.relayedTransfers(a, b, 8)
+		s.run(second)
+		s.Net.Tap = func(d sim.Datagram) bool { return d.To.Addr() != b.Public || s.Net.LinkOf(d.From, d.To) < 2 }
+		s.run(promise + 2*second)
+		sent := func() (bytes int) {
+			for i := range s.Net.Links {
+				bytes += a.Site.Usage(i).Carried
+			}
+			return bytes
+		}
+		before := sent()
+		filled := s.pathsFilled(4*second, transfers...)
+		offered := 8 * float64(sent()-before) / 4 / metroLink.Rate
+		s.want(filled > 0.5 && offered < 3, "the relay was sent %.1f paths' worth, and passed on %.1f", offered, filled)
+	})
+}
