@@ -33,7 +33,7 @@ func TestTuningOneJobOnManyLanes(t *testing.T) {
 	gateway, client := software(t, ours), software(t, ours)
 	gateway.Cert.UnsafeNetworks, gateway.Settings = []netip.Prefix{netip.MustParsePrefix("172.16.1.0/24")}, settingsOf(t, routes[1])
 	client.Cert.Groups, client.Settings = []string{"render"}, settingsOf(t, routes[2])
-	_, nodes := newFleet(t, lab.Options{Path: lab.Path{Rate: 10 * lab.Mbit, Queue: 20 * time.Millisecond}}, client, gateway)
+	_, nodes := newFleet(t, lab.Options{Path: lab.Path{Rate: 40 * lab.Mbit, Queue: 20 * time.Millisecond}}, client, gateway)
 	receiver, sender := nodes[0], nodes[1]
 	server, err := sender.Host.AddLANHost()
 	check(t, err)
