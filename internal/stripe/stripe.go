@@ -40,6 +40,8 @@ type Lane struct {
 	Sent uint64
 	// Policed says that it has lately been limited by loss, with too little queue for probes to show.
 	Policed bool
+	// Limited says that its path has just delayed or lost its data.
+	Limited bool
 }
 
 // Set is some lanes, by number.
@@ -74,6 +76,7 @@ type Policy struct {
 	// due is when the trial ends, or else when the next may begin.
 	due mono.Time
 
+	need    need
 	verdict verdict
 	term    time.Duration
 	lapses  mono.Time
@@ -131,7 +134,8 @@ func (p *Policy) Choose(lanes []Lane, queue func(a, b int) bool, rtt time.Durati
 		plan.Merges, p.before, p.needed, p.due = merges, goodput, max(1, goodput-(1-keptShare)*moved), now.Add(settle)
 		p.meter.start(lanes, now)
 	}
-	if len(lanes)-len(plan.Merges) > max(transfers, 1) {
+	limited := transfers == 0 || slices.ContainsFunc(lanes, func(l Lane) bool { return l.Limited }) // a new transfer starts out striped
+	if p.need.judge(limited, now) && len(lanes)-len(plan.Merges) > max(transfers, 1) {
 		for _, l := range lanes {
 			plan.Striped[l.Number] = !p.out[l.Number]
 		}

@@ -15,6 +15,8 @@ type network struct {
 	policers               bool
 	// alike makes probes take all the queues for one.
 	alike bool
+	// roomy makes the hosts the limit, and no path.
+	roomy bool
 }
 
 // run returns how many lanes were striped over for most of a minute, and the mean share of the bottlenecks that were used.
@@ -23,11 +25,11 @@ func (n network) run() (usual int, filled float64) {
 	var p Policy
 	var sent [1 + lanes]uint64
 	var seen [1 + lanes]int
-	queue := func(a, b int) bool { return !n.policers && (n.alike || a%n.bottlenecks == b%n.bottlenecks) }
+	queue := func(a, b int) bool { return !n.policers && !n.roomy && (n.alike || a%n.bottlenecks == b%n.bottlenecks) }
 	for step := range time.Duration(steps) {
 		var all []Lane
 		for i := 1; i <= lanes; i++ {
-			all = append(all, Lane{Number: i, Transfers: min(1, n.transfers/i), Sent: 1 + sent[i], Policed: n.policers})
+			all = append(all, Lane{Number: i, Transfers: min(1, n.transfers/i), Sent: 1 + sent[i], Policed: n.policers, Limited: !n.roomy})
 		}
 		plan := p.Choose(all, queue, 10*ms, mono.Start.Add(step*10*ms))
 		users, striped := map[int][]int{}, 0
@@ -59,6 +61,7 @@ func TestOneLaneIsKeptForEachBottleneck(t *testing.T) {
 	for n, want := range map[network]int{
 		{bottlenecks: 8, transfers: 1}:                 8,
 		{bottlenecks: 8, transfers: 1, alike: true}:    8,
+		{bottlenecks: 1, transfers: 1, roomy: true}:    0,
 		{bottlenecks: 3, transfers: 2}:                 3,
 		{bottlenecks: 3, transfers: 3}:                 0,
 		{bottlenecks: 1, transfers: 1}:                 0,
