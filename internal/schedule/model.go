@@ -27,8 +27,9 @@ type model struct {
 	prior float64
 	rtt   time.Duration
 	// settled says that rates have had time to show the last change.
-	settled bool
-	now     mono.Time
+	settled   bool
+	unchanged time.Duration // since then
+	now       mono.Time
 }
 
 func (s *Scheduler) model(lanes []Lane, now mono.Time) *model {
@@ -66,6 +67,7 @@ func (s *Scheduler) model(lanes []Lane, now mono.Time) *model {
 	m.prior = max(m.prior, s.site.capacity)
 	s.rtt, s.fastest = m.rtt, m.prior
 	s.prompt = len(m.loaded) > 0 && !slices.ContainsFunc(m.loaded, func(i int) bool { return !lanes[i].Prompt })
+	m.unchanged = now.Sub(s.changed)
 	m.settled = now.Sub(s.changed) > s.settleTime()
 	return m
 }
@@ -137,7 +139,9 @@ func (m *model) holdsBack(lane int, other *candidate) bool {
 	c := m.on[lane]
 	delay := min(c.delay, c.Delay.Latest) // less a queue that has just drained
 	longer := func(ours, theirs time.Duration) bool { return ours > calmRatio*(theirs+path.Resolution) }
-	return m.lanes[lane].Policed || other.samples > 0 && (longer(delay-c.base(), other.wait()) || longer(delay-m.nearest, other.delay-m.nearest))
+	// If it is distance, the lane's flows take that much longer to speed up.
+	far := longer(delay-m.nearest, other.delay-m.nearest) && m.unchanged > 2*settleRTTs*(c.base()-m.nearest)
+	return m.lanes[lane].Policed || other.samples > 0 && (longer(delay-c.base(), other.wait()) || far)
 }
 
 // suffers reports whether a lane's path costs it anything: it loses data, or delays a packet's worth more than the nearest path would.

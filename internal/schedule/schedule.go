@@ -269,7 +269,7 @@ func (s *Scheduler) bestMove(m *model, lanes []int, ready []*candidate, turn boo
 		why, staying := Slow, m.loads[from.slot].goodput
 		if others := m.loads[from.slot].flows - l.Flows; others > l.Flows/sharedScore && s.sharing(m, i) && affords(s.moved, true, m.now) {
 			why, staying = Shared, m.worth(from, l.Flows, others)
-		} else if !turn || l.Striped && !m.throttled(i) {
+		} else if !turn || l.Striped && !l.Policed {
 			continue
 		}
 		for _, c := range ready {
@@ -281,11 +281,6 @@ func (s *Scheduler) bestMove(m *model, lanes []int, ready []*candidate, turn boo
 		}
 	}
 	return best, ok
-}
-
-// throttled reports whether a policer holds a lane far below the others' mean.
-func (m *model) throttled(lane int) bool {
-	return m.lanes[lane].Policed && 2*calmRatio*m.lanes[lane].Goodput*float64(len(m.loaded)) < m.goodput()
 }
 
 // sharing reports whether the evidence that a lane shares its queue is enough to move it. Transfers that began
