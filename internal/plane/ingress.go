@@ -53,6 +53,7 @@ type flow struct {
 	merge    int    // as in its last item
 	backlog  *backlog
 	stream   *repair.Stream // nil unless its packets cross as one
+	opening  *opening       // nil unless that is young
 	stripe   []*legWindow   // its stream's legs, of which leg is the first
 	turn     int            // counts its batches, for touchStripe
 	floor    stripe.Floor

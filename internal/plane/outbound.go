@@ -347,7 +347,7 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 			o.endStream(f, now)
 			f.moveTo(t, leg, 0, now)
 		}
-		return it
+		return o.repeatMarker(it, f, key, now)
 	}
 	streams := f.startsStream(it, leg)
 	if leg == f.leg && !streams {
@@ -363,10 +363,18 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 	if wait == 0 || now.Sub(old.seen) > arrived {
 		return it
 	}
+	if streams {
+		f.opening = &opening{leg: old.leg, generation: old.generation, wait: old.wait}
+	}
+	return o.mark(&old, f.generation, key)
+}
+
+// mark adds a marker behind a flow's last packet in its old generation. It returns the item before that, at its new address.
+func (o *Outbound) mark(old *flow, next uint64, key *packet.Flow) *item {
 	at := len(o.items) - 1
 	m := o.newItem()
-	m.Info.Flow, m.marker = *key, f.generation
-	o.assign(m, &old)
+	m.Info.Flow, m.marker = *key, next
+	o.assign(m, old)
 	return &o.items[at]
 }
 

@@ -9,6 +9,7 @@ import (
 	"laneway/internal/place"
 	"laneway/internal/repair"
 	"laneway/internal/stripe"
+	"laneway/internal/wire"
 )
 
 // A TCP transfer to a peer that has agreed to it crosses as a stream (package repair). Its packets wait for their leg's window, and
@@ -55,6 +56,28 @@ func (f *flow) beginStream() {
 	f.stream.Tunnel = f.tunnel.serial
 }
 
+// opening is the marker that precedes a stream. No Ack covers it, and it leaves just as slow start overflows the base's queue.
+// Without it the receiver holds the stream until its wait runs out, so it goes again at the flow's next markerRepeats reviews.
+type opening struct {
+	leg        *sender
+	generation uint64
+	wait       wire.Wait
+	repeats    int
+}
+
+const markerRepeats = 2
+
+// repeatMarker returns the item at its new address.
+func (o *Outbound) repeatMarker(it *item, f *flow, key *packet.Flow, now mono.Time) *item {
+	m := f.opening
+	if m == nil || m.repeats == markerRepeats || m.leg.over() || now.Sub(f.moved) > f.wait.Duration() {
+		f.opening = nil
+		return it
+	}
+	m.repeats++
+	return o.mark(&flow{leg: m.leg, generation: m.generation, wait: m.wait}, f.generation, key)
+}
+
 // streamOver reports whether f has a stream that can take no more, or that its receiver may be about to forget.
 func (f *flow) streamOver(now mono.Time) bool {
 	return f.stream != nil && (f.stream.Ended() || now.Sub(f.seen) > repair.Lifetime)
@@ -82,7 +105,7 @@ func (o *Outbound) moveStream(f *flow, leg *sender, now mono.Time) bool {
 // endStream sends what f's stream has queued, and gives f a generation above it. Nothing more is repaired.
 func (w *writer) endStream(f *flow, now mono.Time) {
 	w.spill(f.stream, f.leg.window.Load(), now)
-	f.stream, f.stripe, f.floor = nil, nil, stripe.Floor{}
+	f.stream, f.stripe, f.opening, f.floor = nil, nil, nil, stripe.Floor{}
 	f.moveTo(f.tunnel, f.leg, 0, now)
 }
 

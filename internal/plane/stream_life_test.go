@@ -1,6 +1,11 @@
 package plane_test
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"laneway/internal/wire"
+)
 
 func TestATransferCrossesPlainOnceItsStreamHasNoMemory(t *testing.T) {
 	w, tr := newTransfer(t)
@@ -49,4 +54,21 @@ func TestAWindowOutlivesAnUpgrade(t *testing.T) {
 	if after := tr.ab.Lane(1).Window(); float64(after.Window()) < before.Rate()*(4*ms).Seconds() {
 		t.Errorf("the window is %d bytes, after %.0f a second", after.Window(), before.Rate())
 	}
+}
+
+func TestAStreamsLostMarkerIsSentAgain(t *testing.T) {
+	w, p := newPair(t, true)
+	tr := &transfer{pair: p, src: portOf(p.a.v4, 1), dst: portOf(p.b.v4, openPort)}
+	tr.openLanes()
+	tr.send(30000, true)
+	w.flow()
+	tr.send(30000, true)
+	w.wire = slices.DeleteFunc(w.wire, func(d datagram) bool { return !must(wire.ParseHeader(d.data)).IsChunk() })
+	w.flow()
+	tr.expectMissing(30000)
+	w.pass(10 * ms)
+	tr.send(1300, true)
+	w.flow()
+	w.pass(10 * ms) // for the wait at the gap
+	tr.expectMissing(0)
 }
