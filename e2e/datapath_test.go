@@ -120,13 +120,6 @@ func TestForwardedTrafficKeepsItsOffloads(t *testing.T) {
 	_, err = a.Host.Run(t.Context(), "nft", "table ip containers { chain out { type nat hook postrouting priority 100; oifname "+lab.TUN+" masquerade; }; }")
 	check(t, err)
 	a.reach(b, patience)
-	eventually(t, 2*time.Second, func() error { // forwarding has only just been turned on
-		out, err := a.Host.Run(t.Context(), "ip", "-d", "link", "show", lab.TUN)
-		if err == nil && !strings.Contains(string(out), "gso_max_size 65536") {
-			return fmt.Errorf("the device is still sized for an endpoint: %s", out)
-		}
-		return err
-	})
 	startLoad(t, container.At(container.Addr), b.v4(), traffic.BulkOptions{Streams: 1, Congestion: "cubic"}, traffic.UDPOptions{}).finish()
 	if c := deviceCounters(a); c.TxBytes < 4*1440*c.TxPackets {
 		t.Errorf("%d reads carried %d bytes", c.TxPackets, c.TxBytes)

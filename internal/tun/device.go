@@ -86,9 +86,8 @@ type Device struct {
 
 	refused []error
 
-	mu      sync.Mutex
-	routes  []route // those that the kernel should have
-	gsoSize int     // as last set
+	mu     sync.Mutex
+	routes []route // those that the kernel should have
 }
 
 // Open creates the device, or attaches to an idle persistent one, and brings it

@@ -97,7 +97,8 @@ func (o Options) DeviceMTU() (int, error) {
 
 func (d *Device) setMTU(mtu int) error {
 	d.mtu.Store(int64(mtu))
-	d.sizeSuperPackets()
+	_ = d.netlink.LinkSetGSOMaxSize(d.link, MaxRead-HeaderLen) // an inherited device may have less, which is only slower
+	d.reviewBigTCP()
 	if err := d.netlink.LinkSetMTU(d.link, mtu); err != nil {
 		return fmt.Errorf("set MTU %d: %w", mtu, err)
 	}

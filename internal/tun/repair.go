@@ -62,7 +62,7 @@ func (d *Device) repair() (r Repair) {
 	if link, err := d.netlink.LinkByIndex(d.link.Attrs().Index); err != nil || link.Attrs().Flags&net.FlagUp == 0 {
 		return Repair{Faults: []string{fmt.Sprintf("%[1]s was set down: run 'ip link set %[1]s up'", d.name)}}
 	}
-	d.sizeSuperPackets()
+	d.reviewBigTCP()
 	note := func(what string, err error) {
 		if err == nil {
 			r.Restored = append(r.Restored, what)

@@ -4,36 +4,24 @@ import (
 	"time"
 
 	"laneway/internal/mono"
-	"laneway/internal/wire"
 )
 
-const (
-	defaultGSOSize = 64 << 10
-	// bigTCPPause is how long BIG TCP stays off after a write has failed.
-	bigTCPPause = time.Second
-)
+// bigTCPPause is how long BIG TCP stays off after a write has failed.
+const bigTCPPause = time.Second
 
-// sizeSuperPackets suits their size to the tunnel, unless the host forwards from the device. The kernel cuts a forwarded
-// super-packet that is too long for the next device into single segments, which costs far more than either size gains.
-func (d *Device) sizeSuperPackets() {
+// reviewBigTCP allows long writes unless the host forwards from the device. The kernel cuts a forwarded
+// super-packet that is too long for the next device into single segments, which costs far more than its length gains.
+func (d *Device) reviewBigTCP() {
 	var v4, v6 [1]byte
 	_, _ = d.forwarding4.ReadAt(v4[:], 0) // a failure counts as forwarding
 	_, _ = d.forwarding6.ReadAt(v6[:], 0) // and here as having no IPv6
 	endpoint := v4[0] == '0' && v6[0] <= '0'
-	size, bigTCPFrom := defaultGSOSize, mono.Time(0)
-	if mtu := int(d.mtu.Load()); endpoint && mtu+wire.Overhead <= wire.MaxGSOBytes {
-		// What is read then leaves in one segmented send.
-		size = wire.MaxSliced(mtu)
-	}
+	bigTCPFrom := mono.Time(0)
 	// This attribute came with BIG TCP for IPv4, in Linux 6.3. An older kernel would take such a write and drop it silently.
 	if endpoint && d.link.Attrs().GROIPv4MaxSize != 0 {
 		bigTCPFrom = mono.Now()
 	}
 	d.bigTCPFrom.Store(int64(bigTCPFrom))
-	if size != d.gsoSize {
-		d.gsoSize = size
-		_ = d.netlink.LinkSetGSOMaxSize(d.link, size) // it only tunes
-	}
 }
 
 // BigTCP reports whether Write takes IPv4 TCP of up to offload.MaxBigPacket. It is false for a nil device.

@@ -8,7 +8,6 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/nstest"
-	"laneway/internal/wire"
 )
 
 func TestSuperPacketsKeepTheirUsualSizeWhileTheHostForwards(t *testing.T) {
@@ -28,29 +27,24 @@ func switchForwarding(t *testing.T, path string) {
 	hasBigTCP := d.link.Attrs().GROIPv4MaxSize != 0
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	expect := func(forwarding string, size uint32) {
+	expect := func(forwarding string) {
 		_, _ = sysctl.WriteAt([]byte(forwarding), 0) // a failure shows below
-		for ; ; time.Sleep(10 * time.Millisecond) {
-			link, err := d.netlink.LinkByName(d.name)
-			if err != nil || ctx.Err() != nil {
-				t.Errorf("with forwarding %s, the size never became %d: %v", forwarding, size, err)
+		for want := hasBigTCP && forwarding == "0"; d.BigTCP(mono.Now()) != want; time.Sleep(10 * time.Millisecond) {
+			if ctx.Err() != nil {
+				t.Errorf("with forwarding %s, BIG TCP never became %v", forwarding, want)
 				return
 			}
-			if link.Attrs().GSOMaxSize == size {
-				break
-			}
 		}
-		if big := d.BigTCP(mono.Now()); big != (hasBigTCP && forwarding == "0") {
-			t.Errorf("with forwarding %s, BIG TCP is %v", forwarding, big)
+		if link, err := d.netlink.LinkByName(d.name); err != nil || link.Attrs().GSOMaxSize != 64<<10 {
+			t.Errorf("with forwarding %s, reads are not of the usual size: %v", forwarding, err)
 		}
 		time.Sleep(500 * time.Millisecond) // so that the next change finds no look pending
 	}
 	go func() {
 		defer cancel()
-		const oneSend = 48*1300 - wire.HeadLen
-		expect("0", oneSend)
-		expect("1", defaultGSOSize)
-		expect("0", oneSend)
+		expect("0")
+		expect("1")
+		expect("0")
 	}()
 	d.KeepUp(ctx, func(Repair) {})
 }
