@@ -97,7 +97,8 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 
 	// An entry with this grant proves that these very addresses and ports have
 	// passed every check below, under these rules and both certificates.
-	if s, ok := f.flows.peek(hash, &k); ok && info.TCPFlags&edgeFlags == 0 && !info.Query && s.covers(grant, dir, now.Add(timeout)) {
+	s, known := f.flows.peek(hash, &k)
+	if known && info.TCPFlags&edgeFlags == 0 && !info.Query && s.covers(grant, dir, now.Add(timeout)) {
 		return Allow
 	}
 
@@ -109,13 +110,14 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 		return f.refusals.note(BadLocalAddr, dir, info, peer, now)
 	}
 
-	// The shared entry is in another shard, so it is used outside this one's lock.
+	// The shared entry is in another shard, so it is used outside this one's lock. Only a flow that has no grant of its own needs it.
+	granted := known && s.grant == grant && s.expires > now
 	forwarded := !slices.Contains(peer.addrs, c.remote)
-	reply := forwarded && !info.Query && f.flows.openedAtAnyGateway(k, dir.opposite(), p, now)
+	reply := forwarded && !granted && !info.Query && f.flows.openedAtAnyGateway(k, dir.opposite(), p, now)
 
 	shard := f.flows.shard(hash)
 	shard.Lock()
-	s, known := f.flows.peek(hash, &k)
+	s, known = f.flows.peek(hash, &k)
 	live, pass := known && s.expires > now, true
 	if f.peerOpened(s, live, dir, info, &c, peer, p) {
 		s, live = state{opener: Inbound, answered: true, expires: now.Add(timeout)}, true
