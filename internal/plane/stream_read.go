@@ -10,7 +10,21 @@ const (
 	adoptFrom = 24 << 10
 	// adoptReads is for how many more reads a queue is then expected to yield such packets.
 	adoptReads = 8
+	// bulkFrom is about what a TLB covers in small pages.
+	bulkFrom = 4 << 20
 )
+
+// BulkIO is an IO with memory that is quicker to use in large amounts, but comes in those too.
+type BulkIO interface {
+	BulkBuffer(size int) []byte
+}
+
+func (o *Outbound) allocate(size int) []byte {
+	if io, ok := o.io.(BulkIO); ok && o.plane.streams.kept.Used() >= bulkFrom {
+		return io.BulkBuffer(size)
+	}
+	return make([]byte, size)
+}
 
 // readPages is one thread's buffers for reads that a stream may keep.
 type readPages struct {
@@ -29,7 +43,7 @@ func (o *Outbound) read(q *Ingress, from Queue) ([]byte, error) {
 		return room[:max(size, 0)], err
 	}
 	if p.spare == nil {
-		p.spare = repair.NewBuffer(maxRead)
+		p.spare = repair.NewBufferFrom(maxRead, o.allocate)
 	}
 	size, err := from.Read(p.spare.Bytes)
 	if size <= 0 {
@@ -58,6 +72,9 @@ func (p *readPages) release() {
 	for _, b := range p.lent {
 		b.Release()
 	}
+	if p.spare != nil { // or an idle thread would keep all the memory that it was cut from
+		p.spare.Release()
+	}
 	clear(p.lent)
-	p.lent = p.lent[:0]
+	p.lent, p.spare = p.lent[:0], nil
 }

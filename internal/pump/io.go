@@ -24,6 +24,7 @@ var errNoDevice = errors.New("tun.disabled is set")
 // NewIO returns the maker of each thread's way to the sockets and the device, which may be nil.
 func NewIO(dev *tun.Device, ports *udp.Ports, log *slog.Logger) func() plane.IO {
 	var made atomic.Uint32
+	var slabs slabs
 	refusals := new([offload.NumKinds]atomic.Int32)
 	if dev != nil {
 		f := dev.Features()
@@ -34,7 +35,7 @@ func NewIO(dev *tun.Device, ports *udp.Ports, log *slog.Logger) func() plane.IO 
 		}
 	}
 	return func() plane.IO {
-		io := &kernelIO{writer: ports.NewWriter(), refusals: refusals, log: log}
+		io := &kernelIO{writer: ports.NewWriter(), refusals: refusals, slabs: &slabs, log: log}
 		if dev != nil {
 			io.device, io.queue = dev, dev.Queues()[int(made.Add(1))%len(dev.Queues())]
 		}
@@ -50,6 +51,7 @@ type kernelIO struct {
 	// queue is only a descriptor to write through. Threads use different ones so as not to share its reference count.
 	queue    *tun.Queue
 	refusals *[offload.NumKinds]atomic.Int32 // shared by all threads
+	slabs    *slabs                          // likewise
 	splitter offload.Splitter
 	log      *slog.Logger
 }
@@ -109,5 +111,7 @@ func (io *kernelIO) Deliver(parts [][]byte) error {
 }
 
 func (io *kernelIO) BigTCP(now mono.Time) bool { return io.device.BigTCP(now) }
+
+func (io *kernelIO) BulkBuffer(size int) []byte { return io.slabs.cut(size) }
 
 func (*kernelIO) Now() mono.Time { return mono.Now() }

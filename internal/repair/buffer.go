@@ -28,13 +28,18 @@ func bufferBits(size int) int {
 
 // NewBuffer returns at least size bytes, up to maxBuffer, with one user.
 func NewBuffer(size int) *Buffer {
+	return NewBufferFrom(size, func(size int) []byte { return make([]byte, size) })
+}
+
+// NewBufferFrom is NewBuffer with a source of memory, for when none is in the pool.
+func NewBufferFrom(size int, allocate func(size int) []byte) *Buffer {
 	class := bufferBits(size)
 	b, ok := buffers[class].Get().(*Buffer)
 	if !ok {
 		if size = 1 << class; class == maxBufferBits {
 			size = maxBuffer
 		}
-		b = &Buffer{Bytes: make([]byte, size)}
+		b = &Buffer{Bytes: allocate(size)}
 	}
 	b.users.Store(1)
 	return b
