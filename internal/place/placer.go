@@ -135,7 +135,7 @@ func (p *Placer) heavyRate() float64 {
 // placeLight deals light flows out in turn, if they are too many for the base.
 func (p *Placer) placeLight(f *Flow) int {
 	light := p.light.Load()
-	if light == nil || f.sent < exchangePackets {
+	if light == nil || f.share == 0 && f.sent < exchangePackets {
 		return Base
 	}
 	if f.share == 0 {
