@@ -98,13 +98,22 @@ func (l *Leg) Plan(b *Batch, mtu int, now mono.Time) mono.Time {
 	l.checkSilence(b, mtu, now)
 	next := l.fill(b, mtu, now)
 	if l.turns.len() > 0 {
-		l.Window.SetConnections(float64(l.turns.len()))
+		l.Window.SetConnections(l.connections())
 	}
 	flights := l.flights.all()
 	for i := len(flights) - l.unnumbered; i < len(flights); i++ {
 		flights[i].backlogged = l.turns.len() > 0
 	}
 	return min(next, l.gaps.deadline(), l.probeTime())
+}
+
+// connections returns how many TCP connections l competes as: the streams that wait for it. A window of one
+// or more may pass its overflows on to them, which would slow a striped stream on all its legs. So that stays below one.
+func (l *Leg) connections() float64 {
+	if len((*l.turns.first()).stream.subflows) > 1 { // a tunnel's streams are striped all or none
+		return 0.9
+	}
+	return float64(l.turns.len())
 }
 
 // fill serves the streams in turn, each up to a quantum of bytes.

@@ -252,6 +252,9 @@ func (s *Stream) dequeue(sub *subflow, now mono.Time) {
 	s.waitingBytes -= len(r.bytes)
 	// A packet that will arrive no later than it would have by an idle leg has met no congestion.
 	waited := now.Sub(r.queued) + sub.Lag - s.maxLag
+	if len(s.subflows) > 1 {
+		waited -= stripedQueue
+	}
 	signal := !r.Retry && s.queue.Signals(w, waited, len(r.bytes), s.waitingBytes, now)
 	stale := waited > w.MaxWait() && s.waitingBytes > 0 && (!r.Retry || waited > 2*Lifetime)
 	if stale || signal && r.ecn == packet.NotECT {

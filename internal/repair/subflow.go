@@ -17,6 +17,9 @@ import (
 // lagTolerance is the difference in delay that is not worth sending out of order for. A window's own queue is as long.
 const lagTolerance = 2 * time.Millisecond
 
+// stripedQueue is how much longer a queue a striped stream may keep. It feeds all its paths through TCP's cut, and some leg is always pausing.
+const stripedQueue = 10 * time.Millisecond
+
 // Subflow is a leg as one stream may use it.
 type Subflow struct {
 	Leg *Leg
