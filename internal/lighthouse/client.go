@@ -127,7 +127,7 @@ func (d *Discovery) learn(out *Output, now mono.Time, from *pki.Peer, m *wire.Me
 	addrs := d.appendUsable(nil, m.Host, m)
 	d.touch(now, m.Host).set(from.Addrs[0], addrs, slices.Clone(m.Relays))
 	if m.Type == wire.MetaReply {
-		out.Learned = append(out.Learned, m.Host)
+		out.Learned, out.Callers = append(out.Learned, m.Host), m.Callers
 		return nil
 	}
 

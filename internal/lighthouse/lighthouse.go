@@ -27,6 +27,8 @@ type Output struct {
 	Sends []Send
 	// Learned hosts have fresh candidates: a pending handshake should try them now.
 	Learned []netip.Addr
+	// Callers is what the lighthouse has said of a Learned host.
+	Callers wire.Callers
 	// Seekers have just asked a lighthouse where this host is.
 	Seekers []netip.Addr
 	// Expected hosts were Seekers a Patience ago, and so have had time to get through.
@@ -112,7 +114,7 @@ func (d *Discovery) Handle(now mono.Time, from *pki.Peer, payload []byte) (Outpu
 	var err error
 	switch m.Type {
 	case wire.MetaQuery:
-		d.answer(&out, from, m)
+		d.answer(&out, now, from, m)
 	case wire.MetaUpdate:
 		err = d.record(&out, from, m)
 	case wire.MetaReply, wire.MetaPunch:

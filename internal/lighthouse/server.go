@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/wire"
 )
@@ -25,7 +26,7 @@ func (d *Discovery) NewQueryHandler() *QueryHandler { return &QueryHandler{d: d}
 // Answer takes a message from the host whose first address is from, and calls
 // say with each message to send, which is valid only during the call. It returns
 // false, having done nothing, for anything that Discovery.Handle must see.
-func (c *QueryHandler) Answer(from netip.Addr, payload []byte, send func(to netip.Addr, message []byte)) bool {
+func (c *QueryHandler) Answer(from netip.Addr, payload []byte, send func(to netip.Addr, message []byte), now mono.Time) bool {
 	if c.parsed.Parse(payload) != nil || c.parsed.Type != wire.MetaQuery {
 		return false
 	}
@@ -36,23 +37,24 @@ func (c *QueryHandler) Answer(from netip.Addr, payload []byte, send func(to neti
 		return false
 	}
 	c.d.handled.queries.Add(1)
-	c.answer(asker.peer, &c.parsed, send)
+	c.answer(asker.peer, &c.parsed, send, now)
 	return true
 }
 
 // answer tells the asker where the host sought is, and that host where the asker
 // is, so that both can open their NATs. An unknown host gets no reply.
-func (c *QueryHandler) answer(from *pki.Peer, query *wire.Meta, send func(netip.Addr, []byte)) {
+func (c *QueryHandler) answer(from *pki.Peer, query *wire.Meta, send func(netip.Addr, []byte), now mono.Time) {
 	d := c.d
 	sought := d.tunnels[query.Host]
 	if sought == nil {
 		return
 	}
+	asker := d.tunnels.of(from)
 	d.handled.replies.Add(1)
-	send(from.Addrs[0], c.describe(wire.Meta{Type: wire.MetaReply, Form: query.Form, Host: query.Host}, sought))
+	send(from.Addrs[0], c.describe(wire.Meta{Type: wire.MetaReply, Form: query.Form, Host: query.Host, Callers: sought.countCaller(asker, now)}, sought))
 
 	punch := wire.Meta{Type: wire.MetaPunch, Form: formOf(sought.peer.Cert.Version()), Host: addrKnownTo(sought.peer, from)}
-	if asker := d.tunnels.of(from); asker != nil && asker != sought && (punch.Form == wire.NewForm || punch.Host.Is4()) {
+	if asker != nil && asker != sought && (punch.Form == wire.NewForm || punch.Host.Is4()) {
 		d.handled.punches.Add(1)
 		send(query.Host, c.describe(punch, asker))
 	}
@@ -67,11 +69,11 @@ func (c *QueryHandler) describe(m wire.Meta, about *tunnel) []byte {
 }
 
 // answer takes a query that no other thread's QueryHandler has.
-func (d *Discovery) answer(out *Output, from *pki.Peer, query *wire.Meta) {
+func (d *Discovery) answer(out *Output, now mono.Time, from *pki.Peer, query *wire.Meta) {
 	if d.cfg.Lighthouse.AmLighthouse {
 		d.handler.answer(from, query, func(to netip.Addr, message []byte) {
 			out.Sends = append(out.Sends, Send{To: to, Payload: slices.Clone(message)})
-		})
+		}, now)
 	}
 }
 

@@ -18,10 +18,10 @@ func TestHandlersAnswerOnlyQueriesWhileTheTableChanges(t *testing.T) {
 	update := wire.Meta{Type: wire.MetaUpdate, Host: ip("10.0.0.4"), Addrs: []netip.AddrPort{port("198.51.100.4:1")}}
 
 	handler, unexpected := server.NewQueryHandler(), func(netip.Addr, []byte) { t.Error("a message was sent") }
-	if handler.Answer(ip("10.0.0.4"), update.Append(nil), unexpected) || handler.Answer(ip("10.0.0.9"), query, unexpected) {
+	if handler.Answer(ip("10.0.0.4"), update.Append(nil), unexpected, t0) || handler.Answer(ip("10.0.0.9"), query, unexpected, t0) {
 		t.Error("a handler took an update, or a query from a host with no tunnel")
 	}
-	if n := testing.AllocsPerRun(99, func() { handler.Answer(ip("10.0.0.3"), query, func(netip.Addr, []byte) {}) }); n > 0 {
+	if n := testing.AllocsPerRun(99, func() { handler.Answer(ip("10.0.0.3"), query, func(netip.Addr, []byte) {}, t0) }); n > 0 {
 		t.Errorf("a query allocates %v times", n)
 	}
 
@@ -35,7 +35,7 @@ func TestHandlersAnswerOnlyQueriesWhileTheTableChanges(t *testing.T) {
 					if err := m.Parse(message); err != nil || to == ip("10.0.0.3") && !slices.Contains(m.Addrs, remote) {
 						t.Errorf("%s was sent %+v: %v", to, m, err)
 					}
-				})
+				}, t0)
 			}
 		})
 	}

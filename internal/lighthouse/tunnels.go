@@ -21,6 +21,9 @@ type tunnel struct {
 	reported []netip.AddrPort
 	relays   []netip.Addr
 	updated  bool
+
+	laneway bool
+	queries queryBucket
 }
 
 // tunnelTable lists a tunnel under each of its peer's addresses. The caller's own

@@ -45,7 +45,7 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 		}
 	}
 	for _, host := range out.Learned {
-		d.dialer.Learned(host, now)
+		d.dialer.Learned(host, out.Callers, now)
 	}
 	for _, host := range out.Seekers {
 		d.sought(host, now)

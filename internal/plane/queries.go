@@ -11,7 +11,7 @@ import (
 // QueryHandler answers lighthouse messages on the thread that read them, so that a
 // lighthouse's rate is not that of the control goroutine. It calls send for each
 // message that it causes, and returns false to leave this one to an Event.
-type QueryHandler func(from netip.Addr, body []byte, send func(to netip.Addr, body []byte)) bool
+type QueryHandler func(from netip.Addr, body []byte, send func(to netip.Addr, body []byte), now mono.Time) bool
 
 // SetQueryHandlers gives the maker of each thread's QueryHandler. It must be called before any datagram is opened.
 func (p *Plane) SetQueryHandlers(newHandler func() QueryHandler) { p.newHandler = newHandler }
@@ -40,7 +40,7 @@ func (in *Inbound) handleQuery(d *datagram, now mono.Time) bool {
 		q.handler, q.send = p.newHandler(), in.queueReply
 	}
 	q.asker, q.now = t, now
-	return q.handler(t.addrs[0], d.body, q.send)
+	return q.handler(t.addrs[0], d.body, q.send, now)
 }
 
 // queueReply takes one of the handler's messages: a reply to the asker, or a notice for another host.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
@@ -13,7 +14,7 @@ func TestNoticesForABusyHostShareTheirSendsAndAllArrive(t *testing.T) {
 	w := newWorld(t)
 	lighthouse, asker, sought := w.start(1), w.start(2), w.start(3)
 	lighthouse.SetQueryHandlers(func() plane.QueryHandler {
-		return func(_ netip.Addr, body []byte, send func(netip.Addr, []byte)) bool {
+		return func(_ netip.Addr, body []byte, send func(netip.Addr, []byte), _ mono.Time) bool {
 			send(sought.v4, body)
 			return true
 		}

@@ -69,7 +69,7 @@ func TestLongPathIsLeftInTime(t *testing.T) {
 	}
 }
 
-// The lighthouse answers the listen port, so the caller takes the peer's silence for overload.
+// The lighthouse answers the listen port, which hides the dead paths. But it also says that nobody else is calling.
 func TestCalmFirstContactPassesDeadPaths(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		c := s.crowd(1, func(*sim.Host, bool) {})
@@ -78,7 +78,7 @@ func TestCalmFirstContactPassesDeadPaths(t *testing.T) {
 		s.Net.Tap = func(d sim.Datagram) bool { return !direct(d, caller, c.hub) || s.Net.LinkOf(d.From, d.To) == alive }
 		flow := s.AddFlow(caller, c.hub, 20*ms, 100)
 		s.run(2 * promise)
-		knownbug.Sometimes(s, "callers-and-slow-hubs", overdue(flow))
+		s.check(overdue(flow))
 	})
 }
 
@@ -94,13 +94,12 @@ func TestSlowNebulaHubHearsNoMoreFromUsThanFromNebulas(t *testing.T) {
 		s.run(second)
 		heard := s.heard(c.hub)
 		c.meet()
+		t.Logf("at %v the hub has heard %v", s.Elapsed(), heard)
 		return heard[wire.TypeHandshake]
 	}
-	var symptom error
 	if ours, theirs := messages(false), messages(true); ours > theirs*5/4 {
-		symptom = fmt.Errorf("%d callers sent %d handshake messages, where Nebulas sent %d", peers, ours, theirs)
+		t.Errorf("%d callers sent %d handshake messages, where Nebulas sent %d", peers, ours, theirs)
 	}
-	knownbug.Always(t, "callers-and-slow-hubs", symptom)
 }
 
 // Nebula's own stream happens to come just after each of our datagrams, and so passes for their answers.

@@ -45,7 +45,21 @@ type Meta struct {
 	// Addrs are underlay addresses. The wire keeps their order within a family.
 	Addrs  []netip.AddrPort
 	Relays []netip.Addr
+	// Callers is a Laneway lighthouse's addition to a reply. A Nebula is never sent one.
+	Callers Callers
 }
+
+// Callers is how many hosts have lately asked for the one that a reply is about.
+type Callers uint32
+
+// The values of Callers.
+const (
+	UnknownCallers Callers = iota
+	FewCallers
+	ManyCallers
+)
+
+const callersField = 1000
 
 // Append encodes m as Nebula does. OldForm leaves out IPv6 overlay addresses.
 func (m *Meta) Append(b []byte) []byte {
@@ -82,7 +96,7 @@ func (m *Meta) Append(b []byte) []byte {
 			b = appendAddr16(b, 7, relay, 0)
 		}
 	}
-	return closeNested(b, details)
+	return closeNested(appendVarintField(b, callersField, uint64(m.Callers)), details)
 }
 
 // Parse replaces m with the message in b, reusing m's lists so that a busy
@@ -124,6 +138,8 @@ func (m *Meta) parseDetails(b []byte) error {
 			}
 		case 7:
 			m.addRelay(r.addr16().Addr())
+		case callersField:
+			m.Callers = Callers(r.uint32())
 		}
 	}
 	return r.err

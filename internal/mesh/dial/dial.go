@@ -98,6 +98,8 @@ type retryPolicy struct {
 	crowded, queued bool
 	// resumed says that it said so to the last dial, whose message this one repeats.
 	resumed bool
+	// callers is the last that a lighthouse has said of the host.
+	callers wire.Callers
 	// pooled says that a copy has left from a pool port.
 	pooled bool
 }

@@ -231,8 +231,10 @@ func (d *Dialer) try(dl *Dial, now mono.Time) {
 		if dl.booked.Armed() || (dl.retry.queued || dl.retry.resumed) && now.Sub(dl.sent) < queuedGap {
 			return
 		}
-		dl.tried = nil
-		d.spread(dl, now)
+		if !dl.sparesCrowd() || dl.attempts%crowdTurns == 0 && now.Sub(dl.sent) >= crowdGap {
+			dl.tried = nil
+			d.spread(dl, now)
+		}
 	}
 	if dl.attempts == 1 && !dl.retry.resumed || dl.retry.queued {
 		return
@@ -344,7 +346,10 @@ func (d *Dialer) sending(addr netip.Addr) *Dial {
 }
 
 // Learned tries a host's fresh addresses without waiting for the next attempt.
-func (d *Dialer) Learned(addr netip.Addr, now mono.Time) {
+func (d *Dialer) Learned(addr netip.Addr, callers wire.Callers, now mono.Time) {
+	if dl := d.byAddr[addr]; dl != nil {
+		dl.retry.callers = callers
+	}
 	if dl := d.sending(addr); dl != nil {
 		d.spread(dl, now)
 	} else if dl := d.byAddr[addr]; dl != nil && dl.state == Resolving && d.located(addr) {

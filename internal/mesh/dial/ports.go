@@ -3,9 +3,11 @@ package dial
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
+	"laneway/internal/wire"
 )
 
 // How many alternate source ports each retry to a known address also leaves from, in case the listen port's path is dead. After
@@ -15,6 +17,15 @@ var (
 	urgentAltPorts  = []int{0, 0, 1, 1, 2, 16, 44}
 	patientAltPorts = []int{0, 0, 0}
 )
+
+// A Nebula with many callers is sent one copy in each crowdGap. One in crowdTurns leaves from the listen port, and the rest from the pool.
+const (
+	crowdGap   = 450 * time.Millisecond
+	crowdTurns = 3
+)
+
+// sparesCrowd reports whether the dial has sent its first copy to such a host.
+func (dl *Dial) sparesCrowd() bool { return dl.retry.callers == wire.ManyCallers && len(dl.tried) > 0 }
 
 // sendFromAltPorts sends message 1 from alternate source ports too.
 func (d *Dialer) sendFromAltPorts(dl *Dial, priority path.Priority, now mono.Time) {
@@ -29,8 +40,10 @@ func (d *Dialer) sendFromAltPorts(dl *Dial, priority path.Priority, now mono.Tim
 	if dl.rounds < len(schedule) && !dl.retry.resumed { // the path may have died in so long a wait
 		n = schedule[dl.rounds]
 	}
-	dl.rounds++
-	if dl.retry.crowded = dl.retry.crowded || d.silent > crowdDials; dl.retry.crowded || d.calm(dl.began, now) {
+	if dl.rounds++; dl.sparesCrowd() && now.Sub(dl.sent) < crowdGap {
+		return
+	}
+	if dl.retry.crowded = dl.retry.crowded || d.silent > crowdDials; dl.retry.crowded || dl.sparesCrowd() || dl.retry.callers != wire.FewCallers && d.calm(dl.began, now) {
 		n = min(n, 1)
 	}
 	// A sheltered peer opens its NAT only to the ports that a lighthouse has named. In a crowd they take every other turn.

@@ -59,7 +59,7 @@ func (s *story) do(t *testing.T, d *datadriven.TestData) string {
 	case "locate": // the target's address becomes known
 		s.Self.Config.StaticHosts = []config.StaticHost{{Addr: target, Remotes: []config.HostPort{{Host: direct.Addr.Addr().String(), Port: direct.Addr.Port()}}}}
 		s.dialer.discovery.Reload(s.Now, s.Self.Config, s.Self.Identity)
-		s.dialer.Learned(target, s.Now)
+		s.dialer.Learned(target, 0, s.Now)
 	case "crowd": // many other hosts are dialled
 		for i := range byte(eagerDials) {
 			s.dialer.Start(netip.AddrFrom4([4]byte{10, 0, 1, i}), ForData, 0, s.Now)
