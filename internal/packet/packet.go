@@ -95,9 +95,20 @@ type Info struct {
 
 // IsAck reports whether b is a TCP acknowledgement and nothing more, with no IP options or extension headers.
 func IsAck(b []byte) bool {
+	l4, ok := tcpHeaderAt(b)
+	return ok && b[l4+13] == ACK && len(b) == l4+int(b[l4+12]>>4)*4
+}
+
+// IsTCP reports whether b looks like a TCP segment, without parsing it.
+func IsTCP(b []byte) bool {
+	_, ok := tcpHeaderAt(b)
+	return ok
+}
+
+func tcpHeaderAt(b []byte) (l4 int, ok bool) {
 	l4, proto := IPv4HeaderLen, 9
 	if len(b) > 0 && b[0]>>4 == 6 {
 		l4, proto = IPv6HeaderLen, 6
 	}
-	return len(b) >= l4+TCPHeaderLen && b[proto] == TCP && b[l4+13] == ACK && len(b) == l4+int(b[l4+12]>>4)*4
+	return l4, len(b) >= l4+TCPHeaderLen && b[proto] == TCP
 }

@@ -101,7 +101,7 @@ func (in *Inbound) setAside(r *receiver, class int, d *datagram) bool {
 	}
 	at, copied := slices.BinarySearchFunc(a.byClass[class], d.seq(), func(h *held, seq uint64) int { return cmp.Compare(h.seq(), seq) })
 	if copied {
-		in.plane.drop(DropReplay, 1)
+		in.plane.drop(d.duplicateReason(), 1)
 		return true
 	}
 	if a.byClass == nil {

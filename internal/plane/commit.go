@@ -153,7 +153,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		ahead := seq > r.window.Highest()+1
 		switch r.window.Accept(p.replayClass(d), seq) {
 		case order.Duplicate:
-			p.drop(DropReplay, 1)
+			p.drop(d.duplicateReason(), 1)
 			continue
 		case order.TooOld:
 			t.dropData(DropTooOld, 1, now)

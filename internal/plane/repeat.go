@@ -6,6 +6,7 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/order"
+	"laneway/internal/packet"
 	"laneway/internal/wire"
 )
 
@@ -83,7 +84,7 @@ func (in *Inbound) repeated(d *datagram, now mono.Time) {
 		verdict = d.rx.window.Accept(in.plane.replayClass(d), d.seq())
 	}
 	if verdict != order.Fresh {
-		in.plane.drop(DropReplay, 1)
+		in.plane.drop(DropRepeated, 1)
 		return
 	}
 	in.flush(now)
@@ -91,4 +92,12 @@ func (in *Inbound) repeated(d *datagram, now mono.Time) {
 	in.packet(d, d.body, kind == wire.PayloadBare, now)
 	in.flush(now)
 	in.late = false
+}
+
+// duplicateReason names the drop of a datagram that was seen before. Of lane data, a sender repeats only TCP segments.
+func (d *datagram) duplicateReason() Drop {
+	if kind := d.Subtype.PayloadType(); d.Type == wire.TypeLaneData && (kind == wire.PayloadPacket || kind == wire.PayloadBare) && packet.IsTCP(d.body) {
+		return DropRepeated
+	}
+	return DropReplay
 }

@@ -76,7 +76,7 @@ func TestResentTailWaitsForWhatItHasPassed(t *testing.T) {
 				w.pass(c.gap)
 				w.arrive(d)
 			}
-			p.b.expectDrops(drops{plane.DropReplay: 1})
+			p.b.expectDrops(drops{plane.DropRepeated: 1})
 		})
 	}
 }

@@ -32,6 +32,7 @@ const (
 	DropUnknownIndex
 	DropBadTag
 	DropReplay
+	DropRepeated
 	DropTooOld
 	DropNoEpoch
 	DropNoRelay
@@ -52,7 +53,7 @@ var dropNames = [NumDrops]string{
 	DropOutLocalAddr: "out_local_addr", DropOutRemoteAddr: "out_remote_addr", DropOutNoRule: "out_no_rule",
 	DropKeyExhausted: "key_exhausted", DropPacing: "pacing", DropGaveWay: "gave_way", DropSendFailed: "send_failed",
 	DropBadHeader: "bad_header", DropOverlaySource: "overlay_source", DropUnknownIndex: "unknown_index",
-	DropBadTag: "bad_tag", DropReplay: "replay", DropTooOld: "too_old", DropNoEpoch: "no_epoch",
+	DropBadTag: "bad_tag", DropReplay: "replay", DropRepeated: "repeated", DropTooOld: "too_old", DropNoEpoch: "no_epoch",
 	DropNoRelay: "no_relay", DropInMalformed: "in_malformed",
 	DropInLocalAddr: "in_local_addr", DropInRemoteAddr: "in_remote_addr", DropInNoRule: "in_no_rule",
 	DropLostHead: "lost_head", DropLate: "late", DropDevice: "device", DropControlBusy: "control_busy",

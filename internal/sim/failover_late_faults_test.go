@@ -27,7 +27,7 @@ func TestSegmentLostJustBeforeAMoveByChoiceIsRepeated(t *testing.T) {
 				tr := s.AddTransfer(a, b, sim.TransferOptions{Size: 100})
 				s.finish(synRTO/2, tr)
 				s.run(second)
-				s.want(lost || b.PlaneStats().Drops[plane.DropReplay] == 0, "a segment that had arrived was repeated")
+				s.want(lost || b.PlaneStats().Drops[plane.DropReplay]+b.PlaneStats().Drops[plane.DropRepeated] == 0, "a segment that had arrived was repeated")
 			})
 		})
 	}
