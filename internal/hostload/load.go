@@ -18,6 +18,9 @@ const (
 	period = time.Second
 	// idleCPU is the CPU time in a period below which the daemon carries too little to be worth measuring.
 	idleCPU = 5 * time.Millisecond
+	// On a thrashing machine a reading takes milliseconds. The next then waits until the daemon has used readingRatio times as much, or for maxPeriod.
+	readingRatio = 25
+	maxPeriod    = 5 * time.Second
 	// The daemon is short of CPU when its threads together wait this many seconds a second for one,
 	// and at least starvedShare of the time that they run. Waking an idle core counts as
 	// waiting too, so its cores must also be idle for under spareShare of the time, or its quota spent.
@@ -59,12 +62,16 @@ func (g *Gauge) Run(ctx context.Context, socketDrops func() uint64, supers func(
 			g.latest.Store(nil)
 			continue
 		}
+		if before != nil && g.latest.Load() != nil && used-before.used < readingRatio*before.cost && time.Since(before.at) < maxPeriod {
+			continue
+		}
 		now := &reading{at: time.Now(), used: used, waited: waitTime(), socketDrops: socketDrops(), links: readLinks(*g.links.Load()), cores: readCores()}
 		now.supers, now.superBytes = supers()
 		if before != nil {
 			g.latest.Store(now.since(before))
 		}
 		before, used = now, cpuTime() // measuring must not count as being busy
+		before.cost = used - before.used
 	}
 }
 
@@ -76,6 +83,8 @@ type reading struct {
 	supers, superBytes uint64
 	links              []link
 	cores              cores
+	// cost is the CPU time that it took.
+	cost time.Duration
 }
 
 func (r *reading) since(before *reading) *api.Load {
