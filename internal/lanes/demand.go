@@ -87,7 +87,7 @@ func (k *driver) want(now mono.Time) (lanes int, until mono.Time) {
 	}
 	lanes = min(k.host.Count+d.extra, k.host.Limit)
 	if k.delay.overloaded() && !k.host.Always && !d.spread && (!k.host.Stripe || d.transfers == 0) {
-		lanes = min(lanes, max(d.lanesByFlow(k.share.maySchedule() && k.delay.peer < overloadDelay, now), int(k.greeting.own.Want)))
+		lanes = min(lanes, max(d.lanesByFlow(k.share.maySchedule() && k.delay.peer < crowdDelay, now), int(k.greeting.own.Want)))
 	}
 	return lanes, until
 }

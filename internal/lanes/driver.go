@@ -128,7 +128,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 	k.followPrimary(now)
 	k.takeChannels(now)
 	k.readLoads(now)
-	k.share.count(k.nextTick != mono.Never && (k.demand.heavy || k.moved > 2), k.greeting.own.Want > 0 && k.demand.transfers > 0)
+	k.share.count(k.nextTick != mono.Never && (k.demand.heavy || k.moved > 2), k.greeting.own.Want > 0 && k.demand.transfers > 0, now)
 	k.reviewDelay(now)
 	if now >= k.echoes.deadline() {
 		k.report(now)
@@ -203,7 +203,7 @@ func (k *driver) tick(now mono.Time) {
 	switch delay := k.delay.agreed(); {
 	case !k.busy && !wasBusy:
 		k.nextTick = mono.Never
-		k.share.count(false, false)
+		k.share.leave()
 	case testing || delay == 0:
 		k.nextTick = now.Add(path.ReportInterval)
 	default:

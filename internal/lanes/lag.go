@@ -32,9 +32,9 @@ func (h *hostLag) faded(now mono.Time) time.Duration {
 	return time.Duration(float64(h.peak) * (1 - path.Gain(max(now.Sub(h.at), 0), lagMemory)))
 }
 
-// delay returns how much longer than usual to wait for an answer.
+// delay returns how much longer than usual to wait for an answer: twice what a timeout does not allow for already.
 func (h *hostLag) delay(now mono.Time) time.Duration {
-	return min((h.faded(now) * 3 / 2).Truncate(path.ReportInterval), wire.MaxReportDelay)
+	return min(max(2*(h.faded(now)-path.MaxAckDelay), 0).Truncate(path.ReportInterval), wire.MaxReportDelay)
 }
 
 // echoWait returns how long the peer took to answer the newest probe that a message echoes, if it is an answer.

@@ -19,44 +19,58 @@ const (
 	scheduledTunnels = 32
 	// shareMemory is the time constant of a tunnel's rate, as its share of the host's is judged.
 	shareMemory = time.Second
+	crowdMemory = 3 * time.Second
 	// priorRate, in bytes a second, is added to each, so that tunnels whose transfers have only begun count as equals.
 	priorRate = 1e6
 )
 
-// hostLoad is the sum over a host's busy tunnels.
-type hostLoad struct {
+// load is what some busy tunnels add up to.
+type load struct {
 	// scheduled counts those of the tunnels whose transfers a scheduler places.
 	tunnels, scheduled int
 	rate               float64 // bytes a second, both ways
 }
 
-// replace changes one tunnel's part, and returns the new sum.
-func (h *hostLoad) replace(old, part hostLoad) hostLoad {
-	*h = hostLoad{h.tunnels + part.tunnels - old.tunnels, h.scheduled + part.scheduled - old.scheduled, h.rate + part.rate - old.rate}
-	return *h
+// hostLoad is the load of all a host's tunnels.
+type hostLoad struct {
+	sum load
+	// crowd is the most tunnels of late, fading with crowdMemory. Many of a crowd's transfers are stalled or between files at any time.
+	crowd float64
+	at    mono.Time
+}
+
+// replace changes one tunnel's part, and returns the new sum, with the crowd for its tunnels.
+func (h *hostLoad) replace(old, part load, now mono.Time) load {
+	h.sum = load{h.sum.tunnels + part.tunnels - old.tunnels, h.sum.scheduled + part.scheduled - old.scheduled, h.sum.rate + part.rate - old.rate}
+	now = max(now, h.at)
+	h.crowd, h.at = max(float64(h.sum.tunnels), h.crowd*(1-path.Gain(now.Sub(h.at), crowdMemory))), now
+	return load{int(h.crowd), h.sum.scheduled, h.sum.rate}
 }
 
 // loadShare is one tunnel's part of a hostLoad.
 type loadShare struct {
 	host *hostLoad
 	// part is zero unless the tunnel is busy. total is the host's sum, as of the last count.
-	part, total hostLoad
+	part, total load
 	rate        float64
 	bytes       uint64 // as of sampled
 	sampled     mono.Time
 }
 
 // count brings the tunnel's part up to date.
-func (s *loadShare) count(busy, scheduled bool) {
-	var part hostLoad
+func (s *loadShare) count(busy, scheduled bool, now mono.Time) {
+	var part load
 	if busy {
-		part = hostLoad{tunnels: 1, rate: s.rate}
+		part = load{tunnels: 1, rate: s.rate}
 	}
 	if busy && scheduled {
 		part.scheduled = 1
 	}
-	s.part, s.total = part, s.host.replace(s.part, part)
+	s.part, s.total = part, s.host.replace(s.part, part, now)
 }
+
+// leave takes the tunnel out of the count.
+func (s *loadShare) leave() { s.count(false, false, s.sampled) }
 
 // sample takes the bytes that the tunnel has carried so far.
 func (s *loadShare) sample(bytes uint64, now mono.Time) {

@@ -167,7 +167,7 @@ func (m *Manager) Remove(t *plane.Tunnel) {
 	delete(m.links, t)
 	k.timer.Stop()
 	k.removed = true
-	k.share.count(false, false)
+	k.share.leave()
 	for _, l := range k.lanes {
 		k.closeAccount(l)
 	}

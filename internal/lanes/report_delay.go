@@ -13,8 +13,8 @@ import (
 const (
 	// overrunDebt is further ahead of its rate than packets that wait for a cap can put it.
 	overrunDebt = 800 * time.Millisecond
-	// From a delay of overloadDelay, one of the hosts has so many busy peers that their flows fill its paths by chance.
-	overloadDelay = 40 * time.Millisecond
+	// From a delay of crowdDelay, a host has so many busy peers that their flows fill its paths by chance.
+	crowdDelay = 60 * time.Millisecond
 	// delayLife is how long a peer is taken at its word. One that has reports to make repeats it each slowInterval.
 	delayLife = 3 * slowInterval
 	// Probe trains are trainDelays times the delay apart, which holds those of all a host's peers to about 30 a second.
@@ -82,8 +82,8 @@ func (d *reportDelay) allowed() time.Duration { return max(d.needed(), d.longest
 // needed returns the delay that either host has asked for, or would if the other understood.
 func (d *reportDelay) needed() time.Duration { return max(d.own, d.peer) }
 
-// overloaded reports whether lanes should be opened only for transfers that would otherwise share one.
-func (d *reportDelay) overloaded() bool { return d.needed() >= overloadDelay }
+// overloaded reports whether lanes should be opened by the number of transfers.
+func (d *reportDelay) overloaded() bool { return d.needed() > 0 }
 
 // isNews reports whether a report should go for the delay's sake alone. It is repeated, since it may be lost.
 func (d *reportDelay) isNews(peer *wire.Hello, now mono.Time) bool {
