@@ -92,7 +92,7 @@ func transcript(out Output) string {
 		if err := m.Parse(s.Payload); err != nil {
 			panic(err)
 		}
-		lines = append(lines, fmt.Sprint(s.To, " ", m))
+		lines = append(lines, strings.TrimSuffix(fmt.Sprint(s.To, " ", m), " 0}")+"}") // which leaves out UnknownCallers
 	}
 	return strings.Join(lines, "; ")
 }

@@ -201,9 +201,10 @@ func TestPeerThatRestartsWithoutAWordIsCalledInTheEnd(t *testing.T) {
 	s.want(flow.Received > before, "the flow has not resumed")
 }
 
-// The peer may be a Nebula, which cannot say "later".
+// The peer may be a Nebula, which cannot say "later". Nor does a Nebula lighthouse say how many are calling it.
 func TestDialIsNarrowWhileTheLighthouseAnswersAndNoPathIsKnownDead(t *testing.T) {
 	s := newScene(t)
+	s.Hosts()[2].Nebula = true
 	s.start()
 	s.b.Kill()
 	s.call()

@@ -57,7 +57,7 @@ func TestNebulaBytesParseAndEncodeAgain(t *testing.T) {
 	var m Meta
 	for recorded, want := range nebulaMetas {
 		err := m.Parse(fromHex(recorded))
-		check(recorded, want, fmt.Sprint(m), m.Append(nil), err)
+		check(recorded, want, nebulaFields(m), m.Append(nil), err)
 	}
 	for recorded, want := range nebulaRelayControls {
 		c, err := ParseRelayControl(fromHex(recorded))
@@ -77,7 +77,7 @@ func TestMetaReadsWhatNebulaWouldAccept(t *testing.T) {
 		{"mapped IPv4", "0803 120c 220a10838080d0f0ff3f1801", "{3 1 invalid IP [10.0.0.3:1] []}"},
 	} {
 		var m Meta
-		if err := m.Parse(fromHex(c.input)); err != nil || fmt.Sprint(m) != c.want {
+		if err := m.Parse(fromHex(c.input)); err != nil || nebulaFields(m) != c.want {
 			t.Errorf("%s: got %v (%v), want %s", c.name, m, err, c.want)
 		}
 	}
@@ -177,3 +177,6 @@ func FuzzMeta(f *testing.F) {
 		}
 	})
 }
+
+// nebulaFields prints a message that has none of ours.
+func nebulaFields(m Meta) string { return strings.TrimSuffix(fmt.Sprint(m), " 0}") + "}" }
