@@ -128,7 +128,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 	k.followPrimary(now)
 	k.takeChannels(now)
 	k.readLoads(now)
-	k.share.count(k.nextTick != mono.Never && (k.demand.heavy || k.moved > 2), k.greeting.own.Want > 0 && k.demand.transfers > 0, now)
+	k.share.count(k.nextTick != mono.Never && (k.demand.heavy || k.moved > 2), k.greeting.own.Want > 0, now)
 	k.reviewDelay(now)
 	if now >= k.echoes.deadline() {
 		k.report(now)
@@ -140,7 +140,11 @@ func (k *driver) step(now mono.Time) mono.Time {
 	k.reviewPairs(moving, now)
 	k.keepRecord(now)
 	expiry, streamEnd := k.manager.Expire(now), k.watchStream(now)
-	next := min(expiry, k.showAddress(now), k.endPings(now), k.negotiate(now), k.keepLanesAlive(now), k.manage(now), k.optimise(now), k.summarise(now))
+	next := min(expiry, k.showAddress(now), k.endPings(now), k.negotiate(now), k.keepLanesAlive(now), k.manage(now))
+	if k.scheduler == nil || k.greeting.own.Want == 0 || k.delay.maySurvey(3*k.timeout(), now) {
+		next = min(next, k.optimise(now))
+	}
+	next = min(next, k.summarise(now))
 	k.publish(now)
 	next, k.idleDue = min(next, k.nextTick, k.echoes.deadline()), 0
 	if moving && k.nextTick == mono.Never && len(k.lanes) == 1 && !k.relayed() && k.manager.Phase() == path.Idle && k.onCheapestPair() {
@@ -184,7 +188,8 @@ func (k *driver) tick(now mono.Time) {
 		}
 		if l.judgeLastLeg(now); l.doubts {
 			p := cmp.Or(l.path, k.base())
-			l.doubts, k.busy = l.RepeatTail(p.Route, p.RTT.PTO(), now), true
+			l.doubts, awaiting = l.RepeatTail(p.Route, p.RTT.PTO(), now), true
+			k.busy = k.busy || l.doubts
 		}
 		if l.path != nil {
 			k.check(l, now)
@@ -195,7 +200,7 @@ func (k *driver) tick(now mono.Time) {
 	k.manager.CarriedClean(clean * float64(path.ReportInterval+k.delay.agreed()) / float64(slowInterval))
 	testing := k.busy
 	k.busy = testing || awaiting || k.moved > 2
-	k.share.sample(k.carried(), now)
+	k.share.sample(k.carried(), k.lanes, now)
 	if !testing || now.Sub(k.delay.toldAt) >= k.delay.agreed() {
 		k.report(now)
 	}
@@ -316,8 +321,11 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 			continue
 		}
 		l := k.lanes[p.Lane]
-		presumed := l.presumed
+		presumed, droppedAt := l.presumed, l.droppedAt
 		n := l.progress(p, k.mtu.size(), k.delay.allowed(), now)
+		if now.Sub(k.manager.Held) < k.pto()+path.MaxAckDelay { // the peer has just stalled, so its socket overflowed, and not the path
+			l.droppedAt = droppedAt
+		}
 		if l.presumed < presumed && len(msg.Echoes) == 0 { // so the peer has seen no exchange, and awaits a report
 			k.echoes.requestReport(now)
 		}

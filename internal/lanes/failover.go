@@ -41,8 +41,12 @@ func (k *driver) check(l *lane, now mono.Time) {
 	}
 	k.checkClasses(l, now)
 	k.manager.Carried(l.recentSent, l.recentLost)
+	tolerance := k.manager.Tolerance()
+	if l.load.Bulk > 0 {
+		tolerance += k.share.usualLoss()
+	}
 	lossier := func(other *lane) bool { return other.recentLost > l.recentLost && other.loss() > l.loss() }
-	if l.dropped && l.loss() > k.manager.Tolerance() && now >= l.suspicions.At && !p.LossSuspected() && !slices.ContainsFunc(k.lanes, lossier) {
+	if l.dropped && l.loss() > tolerance && now >= l.suspicions.At && !p.LossSuspected() && !slices.ContainsFunc(k.lanes, lossier) {
 		l.suspicions.Forgive(slowInterval, now)
 		l.suspicions.Fail(k.host.Rand, path.ReportInterval, path.RetestInterval*2/3, now) // before jitter
 		p.SuspectLoss(l.loss())
@@ -117,7 +121,7 @@ func (k *driver) manage(now mono.Time) mono.Time {
 func (k *driver) view(now mono.Time) path.View {
 	v := path.View{
 		Source: k, Budget: k.host.Budget, Lanes: k.failover.inUse[:0], Wanted: k.greeting.wanted(), Hurry: k.demand.heavy, Fixed: k.relayed(),
-		Timeout: k.timeout(), Size: k.mtu.size(), Passed: k.mtu.passed, Spoke: k.tunnel.Activity().DataSpoke,
+		Timeout: k.timeout(), Overloaded: k.delay.overloaded() && k.lanes[0].isFull(now), Size: k.mtu.size(), Passed: k.mtu.passed, Spoke: k.tunnel.Activity().DataSpoke,
 	}
 	// Lanes that no flow waits for are not probed for until they are open, so the peer's queue of handshakes paces the probes too.
 	if now.Sub(k.demand.lastHeavy) > slowInterval {

@@ -20,6 +20,8 @@ const (
 	// shareMemory is the time constant of a tunnel's rate, as its share of the host's is judged.
 	shareMemory = time.Second
 	crowdMemory = 3 * time.Second
+	// No more than maxCrowdLoss is put down to the crowd.
+	maxCrowdLoss = 0.1
 	// priorRate, in bytes a second, is added to each, so that tunnels whose transfers have only begun count as equals.
 	priorRate = 1e6
 )
@@ -29,6 +31,13 @@ type load struct {
 	// scheduled counts those of the tunnels whose transfers a scheduler places.
 	tunnels, scheduled int
 	rate               float64 // bytes a second, both ways
+	// sent and lost count the latest datagrams.
+	sent, lost float64
+}
+
+func (a load) plus(sign int, b load) load {
+	f := float64(sign)
+	return load{a.tunnels + sign*b.tunnels, a.scheduled + sign*b.scheduled, a.rate + f*b.rate, a.sent + f*b.sent, a.lost + f*b.lost}
 }
 
 // hostLoad is the load of all a host's tunnels.
@@ -41,27 +50,29 @@ type hostLoad struct {
 
 // replace changes one tunnel's part, and returns the new sum, with the crowd for its tunnels.
 func (h *hostLoad) replace(old, part load, now mono.Time) load {
-	h.sum = load{h.sum.tunnels + part.tunnels - old.tunnels, h.sum.scheduled + part.scheduled - old.scheduled, h.sum.rate + part.rate - old.rate}
+	h.sum = h.sum.plus(-1, old).plus(1, part)
 	now = max(now, h.at)
 	h.crowd, h.at = max(float64(h.sum.tunnels), h.crowd*(1-path.Gain(now.Sub(h.at), crowdMemory))), now
-	return load{int(h.crowd), h.sum.scheduled, h.sum.rate}
+	sum := h.sum
+	sum.tunnels = int(h.crowd)
+	return sum
 }
 
 // loadShare is one tunnel's part of a hostLoad.
 type loadShare struct {
 	host *hostLoad
 	// part is zero unless the tunnel is busy. total is the host's sum, as of the last count.
-	part, total load
-	rate        float64
-	bytes       uint64 // as of sampled
-	sampled     mono.Time
+	part, total      load
+	rate, sent, lost float64
+	bytes            uint64 // as of sampled
+	sampled          mono.Time
 }
 
 // count brings the tunnel's part up to date.
 func (s *loadShare) count(busy, scheduled bool, now mono.Time) {
 	var part load
 	if busy {
-		part = load{tunnels: 1, rate: s.rate}
+		part = load{tunnels: 1, rate: s.rate, sent: s.sent, lost: s.lost}
 	}
 	if busy && scheduled {
 		part.scheduled = 1
@@ -73,7 +84,11 @@ func (s *loadShare) count(busy, scheduled bool, now mono.Time) {
 func (s *loadShare) leave() { s.count(false, false, s.sampled) }
 
 // sample takes the bytes that the tunnel has carried so far.
-func (s *loadShare) sample(bytes uint64, now mono.Time) {
+func (s *loadShare) sample(bytes uint64, lanes []*lane, now mono.Time) {
+	s.sent, s.lost = 0, 0
+	for _, l := range lanes {
+		s.sent, s.lost = s.sent+l.recentSent, s.lost+l.recentLost
+	}
 	span := max(now.Sub(s.sampled), 1)
 	s.rate += path.Gain(span, shareMemory) * (float64(bytes-s.bytes)/span.Seconds() - s.rate)
 	s.bytes, s.sampled = bytes, now
@@ -82,10 +97,22 @@ func (s *loadShare) sample(bytes uint64, now mono.Time) {
 // maySchedule reports whether the host has use for one more scheduler.
 func (s *loadShare) maySchedule() bool { return s.total.scheduled < scheduledTunnels }
 
-// delay returns what the host's load adds to the tunnel's interval. One that carries a fifth
-// of the host's bytes is treated as one of five, however many slower ones there are.
-func (s *loadShare) delay() time.Duration {
+// equals returns how many tunnels like this one would make up the host's load. One that
+// carries a fifth of the host's bytes is one of five, however many slower ones there are.
+func (s *loadShare) equals() int {
 	tunnels := float64(s.total.tunnels)
-	equals := min(tunnels, (s.total.rate+tunnels*priorRate)/(s.rate+priorRate))
-	return min(time.Duration(max(int(equals)/promptTunnels-1, 0))*path.ReportInterval, maxLoadDelay)
+	return int(min(tunnels, (s.total.rate+tunnels*priorRate)/(s.rate+priorRate)))
+}
+
+// delay returns what the host's load adds to the tunnel's interval.
+func (s *loadShare) delay() time.Duration {
+	return min(time.Duration(max(s.equals()/promptTunnels-1, 0))*path.ReportInterval, maxLoadDelay)
+}
+
+// usualLoss returns the share of a transfer's datagrams that the crowd's own queues may explain.
+func (s *loadShare) usualLoss() float64 {
+	if s.delay() == 0 {
+		return 0
+	}
+	return min(2*s.total.lost/max(1, s.total.sent), maxCrowdLoss)
 }

@@ -19,6 +19,8 @@ const (
 	delayLife = 3 * slowInterval
 	// Probe trains are trainDelays times the delay apart, which holds those of all a host's peers to about 30 a second.
 	trainDelays = 25
+	// Where a crowd fills every path, moves gain little, and each costs a proof.
+	surveyDelays = 4 * trainDelays
 )
 
 // reportDelay is how much longer than path.ReportInterval a tunnel's hosts leave between reports.
@@ -34,6 +36,8 @@ type reportDelay struct {
 	longestEnd mono.Time
 	// lag is the part that is due to lateness, which the answers to probes suffer too.
 	lag time.Duration
+	// surveyed is when the scheduler's last spell began.
+	surveyed mono.Time
 	// overrun is the rate of the cap that was overrun, or 0. Fewer reports end the debt, so this lasts until the rate changes.
 	overrun float64
 }
@@ -84,6 +88,14 @@ func (d *reportDelay) needed() time.Duration { return max(d.own, d.peer) }
 
 // overloaded reports whether lanes should be opened by the number of transfers.
 func (d *reportDelay) overloaded() bool { return d.needed() > 0 }
+
+// maySurvey reports whether the scheduler may run. With a delay it has one spell of some length in each surveyDelays.
+func (d *reportDelay) maySurvey(spell time.Duration, now mono.Time) bool {
+	if now.Sub(d.surveyed) >= surveyDelays*d.needed() {
+		d.surveyed = now
+	}
+	return now.Sub(d.surveyed) < spell
+}
 
 // isNews reports whether a report should go for the delay's sake alone. It is repeated, since it may be lost.
 func (d *reportDelay) isNews(peer *wire.Hello, now mono.Time) bool {

@@ -11,8 +11,9 @@ import (
 const (
 	// giveUp is how long after the last data a search that finds nothing goes on.
 	giveUp = 5 * time.Second
-	// A silent path that has been left is sent lastProbes more, before it is called dead.
-	lastProbes = 2 * OwnProbes
+	// A silent path that has been left is sent lastProbes more, before it is called dead. An overloaded host may drop such a burst, and is sent spacedProbes one by one.
+	lastProbes   = 2 * OwnProbes
+	spacedProbes = 3 * lastProbes
 	// For the first budgetWait of a search, a wide round waits until the Budget affords leastRound probes.
 	budgetWait = 3 * MaxPTO
 	leastRound = 8
@@ -24,10 +25,12 @@ const (
 type left struct {
 	*Path
 	lane int
-	// silent is since when it has not answered. It was left at moved, is probed once more at ask, and judged at judge.
+	// silent is since when it has not answered. It was left at moved, is probed from ask, and judged at judge.
 	silent, moved, ask, judge mono.Time
 	// otherPort says that the lane's new path ends at another of the peer's ports.
 	otherPort bool
+	// bursts is how many are still to be sent, each of some length.
+	bursts, length int
 }
 
 // probeFailing probes the paths in trouble beside others, and returns when it is next due.
@@ -240,7 +243,11 @@ func (m *Manager) leave(lane int, to *Path) {
 	case Silent:
 		ask, wait := m.now.Add(MaxPTO/2), max(MaxPTO/2, m.view.Timeout)
 		otherPort := to != nil && to.Route.Addr.Port() != from.Route.Addr.Port()
-		m.left = append(m.left, left{from, lane, since, m.now, ask, ask.Add(wait), otherPort})
+		bursts, length := 1, lastProbes
+		if m.view.Overloaded {
+			bursts, length = spacedProbes, 1
+		}
+		m.left = append(m.left, left{from, lane, since, m.now, ask, ask.Add(wait), otherPort, bursts, length})
 	case Lossy:
 		if m.view.Migrating { // so nothing has shown the new path to be better
 			m.raiseUsual()
@@ -259,8 +266,11 @@ func (m *Manager) confirm() mono.Time {
 	next := mono.Never
 	for i := range m.left {
 		if p := &m.left[i]; m.now >= p.ask {
-			if p.ask = mono.Never; p.Answered < p.silent && m.view.Budget.Spend(Handshake, lastProbes, 0, m.now) {
-				m.repeat(p.Path, lastProbes)
+			if p.ask = mono.Never; p.Answered < p.silent && m.view.Budget.Spend(Handshake, p.length, 0, m.now) {
+				m.repeat(p.Path, p.length)
+			}
+			if p.bursts--; p.bursts > 0 {
+				p.ask = m.now.Add(ReportInterval / 3)
 			}
 		}
 	}

@@ -54,6 +54,8 @@ type View struct {
 	// Wanted is how many lanes beside the base should have a path, and Hurry says that flows wait for them.
 	Wanted int
 	Hurry  bool
+	// Overloaded says that either host may be dropping much of what it is sent.
+	Overloaded bool
 	// Fixed says that there is no other path to be had.
 	Fixed bool
 	// Breadth applies while the peer is silent on every path, and Sparing at all times.
