@@ -1,4 +1,4 @@
-# Open: a caller sends too little for dead paths, and too much for a slow hub
+# A caller sent too little for dead paths, and too much for a slow hub
 
 **Found by** earlier runs of [crowds](../crowds.md) (K21, K28), and a tester (a model), whose 300 callers sent a slow Nebula hub 31 handshake messages each where Nebulas sent 4.
 
@@ -10,10 +10,19 @@
 
 Even so, 300 simulated callers send a slow Nebula hub 3,476 handshake messages, where simulated Nebulas send 2,116. Both crowds have met after 4.6 s.
 
-**Why it is open.** Any change to the number of copies makes one of the two worse, and Nebula gives no sign that it is busy. Four more ports at each retry cut the last column from 32 to 21, and raised the messages to 5,102. One at every other retry gave 39 and 2,856.
+**What failed.** Any change to the number of copies makes one of the two worse, and Nebula gives no sign that it is busy. Four more ports at each retry cut the last column from 32 to 21, and raised the messages to 5,102. One at every other retry gave 39 and 2,856.
 The live tunnel that real storms lost, twice in about 20, was not looked for. `TestSiteRestart` requires that none is, and passes.
+
+**Fix** (`lighthouse/callers.go`). The wrong assumption was that the caller must decide alone. Every caller asks a lighthouse first, so that knows how many there are. A Laneway lighthouse keeps a leaky bucket of queries for each host, and its reply to a Laneway says:
+
+| Queries of late | The caller | Result, in simulation |
+|---|---|---|
+| Up to 3 | Goes wide at 2 s, as with no lighthouse | With seven paths dead, none of 12 seeds takes over 3 s, against 34 of 40 |
+| From 32, for a Nebula | Sends one copy in 450 ms, two in three from the pool | The hub hears 1,311 handshake messages, against 3,476, and 2,116 from Nebulas. All meet in 4.8 s, and Nebulas in 4.6 |
+
+**Left.** A Nebula lighthouse says nothing, and then all is as before. A caller of a popular Nebula whose first message is lost waits 0.5 s, not 0.1.
 
 A call to a lighthouse or relay is always so patient, even while data waits for it. A host that restarted behind a NAT, with four to seven paths dead, took 9 s to reach its lighthouse ([seed 436677](../recorded-chaos.md)).
 Widening those calls was rejected, by reading: when a site restarts, each of 900 hosts would cost a slow Nebula lighthouse 60 more key exchanges.
 
-**Tests.** `TestCalmFirstContactPassesDeadPaths` and `TestSlowNebulaHubHearsNoMoreFromUsThanFromNebulas`, expected failures.
+**Tests.** `TestCalmFirstContactPassesDeadPaths` and `TestSlowNebulaHubHearsNoMoreFromUsThanFromNebulas`.
