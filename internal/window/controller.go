@@ -68,6 +68,7 @@ type Controller struct {
 	delays     delays
 	background background
 	policer    policer
+	bursts     dispersion
 	round      round
 	queue      pathQueue
 	// full says that the window or the pace was the last round's limit.
@@ -117,8 +118,8 @@ func (c *Controller) Update(f Feedback, now mono.Time) {
 	c.queue.add(queue, fell)
 	// A full queue drops when it is at its longest, so what is lost between two short samples has another cause.
 	c.round.add(f, queue, c.delays.queue, max(before, c.delays.queue) <= c.calm())
-	if c.state == starting && queue < 2*target && !c.overflowed() {
-		c.size = max(c.size, min(c.size+float64(f.Acked), 3*float64(c.round.peak), maxWindow))
+	if c.state == starting {
+		c.start(f, queue)
 	}
 	if f.Sent >= c.round.began && now.Sub(c.round.began) >= minSpan {
 		c.endRound(now)
@@ -213,7 +214,8 @@ func (c *Controller) beginEpoch(now mono.Time) {
 // After three, what was known of the path is dropped (RFC 9002, 7.6).
 func (c *Controller) Timeout(n int, now mono.Time) {
 	c.rate, c.recovery = c.rate/2, now
-	if n == 3 && c.state != unmeasured {
+	if n == 3 && c.state != unmeasured && c.state != transparent {
+		c.bursts = dispersion{}
 		c.state, c.size = starting, max(min(c.size, initialWindow), c.size/4)
 	}
 }
@@ -227,6 +229,7 @@ func (c *Controller) Inherit(from *Controller, samePath bool, _ mono.Time) {
 	case from.state == starting && from.recovery == 0: // nothing has held the flow back, and a wait now would end its slow start
 		c.size, c.delays.bare = from.size, from.delays.bare
 	default:
+		c.peak = from.peak
 		first := min(max(from.allowed(), initialWindow/8), initialWindow) // a flow from a slow path may well find another
 		c.size, c.delays.bare = max(from.rate*from.span(0)/2, first), from.delays.bare
 	}

@@ -42,7 +42,12 @@ func (c *Controller) Sent(bytes, inFlight int, now mono.Time) {
 }
 
 // pace returns bytes a second. It follows the queue from sample to sample, as a window's clocking would, but without its bursts.
-func (c *Controller) pace() float64 { return c.allowed() / c.span(c.queue.latest-c.queue.ripple) }
+func (c *Controller) pace() float64 {
+	if c.state == starting && c.bursts.rate() > 0 { // a burst may as well wait here as in the bottleneck's queue
+		return c.bursts.rate() * 9 / 8
+	}
+	return c.allowed() / c.span(c.queue.latest-c.queue.ripple)
+}
 
 // Window returns how much may be in flight. It has slack for late acknowledgements, so that the pace is usually the limit.
 func (c *Controller) Window() int { return int(c.allowed()*9/8 + c.pace()*(minSpan/2).Seconds()) }
@@ -71,7 +76,7 @@ func (c *Controller) lead() time.Duration {
 
 // burst returns how far sending may fall behind its pace, and catch up at once. Super-packets stay whole on a path with room to spare.
 func (c *Controller) burst() time.Duration {
-	if c.state == starting { // TCP leaves slow start if its acknowledgements are spread over half a round trip
+	if c.state == starting && c.bursts.rate() == 0 { // TCP leaves slow start if its acknowledgements are spread over half a round trip
 		return c.timeFor(c.Window())
 	}
 	if c.full || c.overflowing > 0 {

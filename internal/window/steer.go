@@ -93,7 +93,7 @@ func (c *Controller) steer(carried, used float64, took time.Duration) {
 		c.followDelay(carried)
 		// To yield further would tell no more, and the wait at the sender would cost TCP its own window.
 		c.size = max(c.size, min(used, c.fair.size, c.best/2*c.span(queue)))
-		if c.squeezed++; !c.contested() || c.queue.draining || carried > squeezedShare*c.best && c.size > 4*minWindow {
+		if c.squeezed++; !c.contested() || c.queue.draining || carried > max(squeezedShare*c.best, c.peak/3) && c.size > 4*minWindow {
 			c.squeezed = 0
 		}
 		if c.squeezed >= squeezedRounds {
