@@ -133,7 +133,7 @@ func (l *lane) scheduled(flows float64, now mono.Time) schedule.Lane {
 		Eased: now.Sub(l.full), Dropped: l.droppedAt,
 	}
 	window := l.Window()
-	if window.InFlight == 0 || window.Rate() == 0 {
+	if !window.Active(now) {
 		return s
 	}
 	s.Goodput, s.Prompt = min(8*window.Rate(), 2*s.Goodput), true

@@ -20,6 +20,8 @@ const (
 	initialWindow, minWindow, maxWindow = 64 * Datagram, 2 * Datagram, 1 << 29
 	// target is the queue that a full path is held at.
 	target = 2 * time.Millisecond
+	// leastDepth is the shortest queue that delay can keep from overflowing.
+	leastDepth = target * 3 / 2
 	// minSpan stands in for shorter round trips, which say more about the hosts' scheduling than about the path.
 	minSpan = 4 * time.Millisecond
 	// With no queue the window grows by a share each round, which rises from the first of these to the second.
@@ -73,10 +75,12 @@ type Controller struct {
 	queue      pathQueue
 	// full says that the window or the pace was the last round's limit.
 	full bool
-	// These are rates: the last round's, the smoothed one, and the highest that this has lately been. peak is the highest round's.
-	last, rate, best, peak float64
-	// squeezed counts rounds in a row. After an overflow, wary counts down rounds, and overflowing epochs.
-	squeezed, wary, overflowing int
+	// These are rates: the last round's, the smoothed one, and the highest that this has lately been.
+	last, rate, best float64
+	// peak is the highest round's rate, and cliff the one at the last overflow.
+	peak, cliff float64
+	// squeezed counts rounds in a row. After an overflow, wary and held count down rounds, and overflowing epochs.
+	squeezed, wary, held, overflowing int
 	// recovery is when the window was last cut. What was sent before then cannot cut it again.
 	recovery mono.Time
 }
@@ -84,11 +88,16 @@ type Controller struct {
 // Rate returns the bytes a second that have lately arrived.
 func (c *Controller) Rate() float64 { return c.rate }
 
+// Active reports whether Rate is up to date.
+func (c *Controller) Active(now mono.Time) bool {
+	return c.rate > 0 && now.Sub(c.round.began) < 4*(c.delays.smoothed+4*minSpan)
+}
+
 // Queued reports whether a queue on the path is what has just held the leg back.
 func (c *Controller) Queued() bool { return c.full && c.queue.standing >= noise }
 
 // SetConnections says how many TCP connections the leg stands for, which sets its share of a contested path.
-// A connection that is striped over k legs is 1/k on each. A path that nobody contests is filled all the same.
+// Less than one marks a connection that has other legs too. A path that nobody contests is filled all the same.
 func (c *Controller) SetConnections(n float64) { c.connections = n }
 
 func (c *Controller) weight() float64 { return cmp.Or(c.connections, 1) }
@@ -149,7 +158,7 @@ func (c *Controller) endRound(now mono.Time) {
 	c.last, c.peak = rate, max(c.peak, rate)
 	c.policer.acked += r.acked
 	c.rate += (rate - c.rate) / 4
-	c.best, c.wary = max(c.best, c.rate), max(0, c.wary-1)
+	c.best, c.wary, c.held = max(c.best, c.rate), max(0, c.wary-1), max(0, c.held-1)
 	used := max(float64(r.peak), rate*c.span(c.queue.standing))
 
 	c.full = r.backlogged && used > c.size/2
@@ -196,7 +205,7 @@ func (c *Controller) beginEpoch(now mono.Time) {
 	case policed:
 		switch {
 		case c.rate < c.best/3: // the losses that it yields to may be the path's own
-		case c.overflowing == overflowEpochs-1 && c.size > initialWindow/4: // the limit is still there, and a TCP of this size would feel the test for long
+		case c.overflowing == overflowEpochs-1 && c.size > initialWindow/4 && c.policer.depth < leastDepth: // the limit is still there, and a TCP of this size would feel the test for long
 			return
 		default:
 			c.wary = 2 * policedRounds // so that the test costs others one loss, not two

@@ -70,6 +70,8 @@ func (d *delays) age() {
 // pathQueue splits the queue that samples meet into what stands, and what comes and goes with jitter, bursts and pauses.
 type pathQueue struct {
 	latest, standing, ripple time.Duration
+	// depth is how long it was when it last overflowed.
+	depth time.Duration
 	// draining says that the standing queue has just become much shorter.
 	draining bool
 	// scatter is how far one sample usually is from the last.

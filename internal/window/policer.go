@@ -32,7 +32,7 @@ func (p *policer) everOverflowed() bool { return p.overflows[1].at != 0 }
 // A token bucket is empty at each overflow, so the mean since then is free of its bursts.
 func (c *Controller) Policed(now mono.Time) float64 {
 	from := c.policer.overflows[0]
-	if c.state < policed || now <= from.at {
+	if c.state < policed || c.policer.queues && c.policer.depth > 2*target || now <= from.at {
 		return 0
 	}
 	return float64(c.policer.acked-from.acked) / now.Sub(from.at).Seconds()
@@ -47,7 +47,7 @@ func (c *Controller) Relieve() {
 }
 
 func (c *Controller) becomePoliced() {
-	c.state, c.policer.depth = policed, c.round.longest
+	c.state, c.policer.depth, c.held = policed, c.round.longest, 0
 	plateau := c.size
 	// With no queue at all, an epoch's test has taken what others gave up at their last cut. To keep it all would crowd them out.
 	if c.policer.depth-c.queue.floor.value() < target/2 && plateau < 2*c.fair.size && !c.background.hides(plateau) {

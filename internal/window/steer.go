@@ -5,74 +5,6 @@ import (
 	"time"
 )
 
-// overflowed reports whether the round's losses or marks are congestion's. It takes the least where congestion is
-// likely, or where a wrong guess costs little.
-func (c *Controller) overflowed() bool {
-	r, b := &c.round, &c.background
-	queued, many := r.total.lost > r.calm.lost, r.total.lost > b.chance(b.lost, r.total.all)
-	switch {
-	case r.marked || b.exceededBy(r.total):
-		return true
-	case c.state >= competing && queued && !b.hides(c.size):
-		return true
-	case c.size < 2*crowded:
-		return many
-	case c.state == starting:
-		return many && r.total.share() > 1-gentleBeta
-	}
-	return many && (c.state >= competing || c.wary > 0) && (queued || !c.policer.queues)
-}
-
-// backOff answers an overflow in a round that used so much of the window.
-func (c *Controller) backOff(carried, used float64) {
-	r := &c.round
-	arrived := c.size * max(1-r.total.share()*(1-1/max(r.total.runs, 1)), 0.25) // one run says nothing of the overload
-	c.growth, c.overflowing = minGrowth, overflowEpochs
-	proved := c.background.exceededBy(r.total)
-	if proved {
-		c.policer.queues = r.mean()-c.queue.floor.value() > 2*noise
-	}
-	if c.state == transparent {
-		c.background.discount()
-		c.fair = cutCubic(c.fair.size, beta)
-		return
-	}
-	if c.state == policed || c.state == competing && c.size <= c.fair.size {
-		c.background.discount()
-		early := c.size < c.fair.plateau
-		c.fair = cutCubic(arrived, beta)
-		if c.state == policed {
-			c.fair = cutCubic(arrived, gentleBeta)
-			c.fair.step = renoStep(c.fair.size / c.size)
-		}
-		if early {
-			c.fair.makeRoom()
-		}
-		c.size = c.fair.size
-		return
-	}
-	c.background.learn(r.total, r.calm)
-	c.size = min(c.size, max(min(c.size, used)/4, carried*c.span(0)))
-	unwarned := r.marked || r.longest-c.queue.floor.value() < 2*target
-	switch {
-	case unwarned && c.wary > 0:
-		c.becomePoliced()
-	case c.state == competing:
-		c.fair = cutCubic(min(c.fair.size, arrived), beta)
-		c.size = max(c.size, c.fair.size)
-	case c.state == starting:
-		c.state, c.fair = steady, newCubic(c.size)
-		if c.queue.standing < noise && r.longest > target/2 { // a burst may have overflowed a path that is far from full
-			c.growth = maxGrowth / 2
-		}
-	case r.total.share() > 1-gentleBeta:
-		c.size *= gentleBeta
-	}
-	if unwarned && (proved || r.marked || c.wary > 0 || used < 2*crowded) {
-		c.wary = policedRounds
-	}
-}
-
 // steer sets the window after a round in which it was the limit, and nothing overflowed.
 func (c *Controller) steer(carried, used float64, took time.Duration) {
 	queue := c.queue.standing
@@ -90,7 +22,7 @@ func (c *Controller) steer(carried, used float64, took time.Duration) {
 		c.size = max(c.size/2, min(c.size, carried*c.span(target)))
 	case steady:
 		c.matchTCP(took, rtt)
-		c.followDelay(carried)
+		c.followDelay(carried, used)
 		// To yield further would tell no more, and the wait at the sender would cost TCP its own window.
 		c.size = max(c.size, min(used, c.fair.size, c.best/2*c.span(queue)))
 		if c.squeezed++; !c.contested() || c.queue.draining || carried > max(squeezedShare*c.best, c.peak/3) && c.size > 4*minWindow {
@@ -100,7 +32,7 @@ func (c *Controller) steer(carried, used float64, took time.Duration) {
 			c.state, c.size = competing, max(c.size, c.fair.size)
 		}
 	case competing:
-		c.followDelay(carried)
+		c.followDelay(carried, used)
 		c.matchTCP(took, rtt)
 		c.size = max(c.size, c.fair.size)
 	case policed:
@@ -133,19 +65,60 @@ func (c *Controller) matchTCP(took, rtt time.Duration) {
 	}
 }
 
-// followDelay moves the window toward the one that holds the queue at the target.
-func (c *Controller) followDelay(carried float64) {
+// target returns the queue to hold. One that has lately overflowed must keep room for bursts, and for a round trip's growth.
+func (c *Controller) target() time.Duration {
+	if c.overflowing == 0 {
+		return target
+	}
+	return min(max(c.queue.depth/5, 2*noise), target)
+}
+
+// leastGrowth returns the share by which a window that may be at its path's rate grows in a round. A short queue must have room for it, however long the path.
+func (c *Controller) leastGrowth() float64 {
+	if !c.shortQueue() {
+		return minGrowth
+	}
+	return min(minGrowth, noise.Seconds()/c.span(0))
+}
+
+// followDelay moves the window toward the one that holds the queue at the target, after a round that used so much of it.
+func (c *Controller) followDelay(carried, used float64) {
 	// Each leg queues a little beyond its share of the target, and a small one relatively more, so that shares even out.
 	extra := math.Sqrt(c.weight()*c.size*Datagram) / 4
+	target, least, most := c.target(), c.leastGrowth(), c.growthLimit(used)
+	unhindered := c.size * (1 + c.growth)
 	switch fits := carried*c.span(target) + extra; {
 	case c.queue.standing < target && c.queue.latest > target+c.queue.ripple: // it may have begun to stand
-		c.size = max(c.size+extra, min(fits, c.size*(1+minGrowth)))
+		c.size = max(c.size+extra, min(fits, c.size*(1+least)))
 	case c.queue.standing < noise:
 		c.size = max(c.size*(1+c.growth)+extra, min(fits, c.size*(1+maxGrowth)))
 		c.growth = min(c.growth*1.5, maxGrowth)
 	case c.queue.standing < target:
-		c.size, c.growth = max(c.size+extra, (c.size+fits)/2), minGrowth
+		c.size, c.growth = max(c.size+extra, (c.size+fits)/2), least
 	default:
-		c.size, c.growth = max(c.size/2, min(c.size+extra, fits)), minGrowth
+		c.size, c.growth = max(c.size/2, min(c.size+4*extra, fits)), least // with less, a noisy rate would wear a small window down
+	}
+	if c.size = min(c.size, most); most < unhindered {
+		c.growth = least
 	}
 }
+
+// growthLimit returns the most that the window may be in the next round. Growth shows in the delay two rounds
+// later, which is too late for a short queue.
+func (c *Controller) growthLimit(used float64) float64 {
+	if !c.shortQueue() {
+		return maxWindow
+	}
+	if c.held > 0 { // others' TCP has been cut too, and must be able to come back
+		return c.size + c.weight()*Datagram/2
+	}
+	step := c.size * (c.growth + 2*c.leastGrowth())
+	most := min(c.size, used*17/16) + step // a pace that is far above what is used would only make bursts
+	if cliff := c.cliff * c.span(0); c.size*(1+minGrowth) < cliff {
+		most = min(most, cliff)
+	}
+	return max(c.size, most)
+}
+
+// shortQueue reports whether the path has lately overflowed with little room beyond the target.
+func (c *Controller) shortQueue() bool { return c.overflowing > 0 && c.queue.depth < 4*target }

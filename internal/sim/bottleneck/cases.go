@@ -3,6 +3,7 @@ package bottleneck
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"laneway/internal/lab/farm"
@@ -26,6 +27,7 @@ var Alone = []Case{
 	{Name: "lost-batches", Link: Link{Mbit: 500, RTT: 10 * ms, Queue: 10 * ms, Loss: 0.01, Whole: true}},
 	{Name: "policed-batches", Link: Link{Mbit: 200, RTT: 2 * ms, Queue: 10 * ms, Policer: true, Whole: true}},
 	{Name: "shallow", Link: Link{Mbit: 100, RTT: 10 * ms, Queue: 2 * ms}},
+	{Name: "short-queue", Link: Link{Mbit: 300, RTT: 60 * ms, Queue: 4 * ms}},
 	{Name: "shallow40", Link: Link{Mbit: 100, RTT: 40 * ms, Queue: 2 * ms}},
 	{Name: "shallow-runs", Link: Link{Mbit: 200, RTT: 20 * ms, Queue: 3 * ms, Loss: 0.005, LossRun: 5}},
 	{Name: "shallow-loss", Link: Link{Mbit: 200, RTT: 40 * ms, Queue: 2 * ms, Loss: 0.003}},
@@ -68,10 +70,14 @@ func shared(mixes ...Case) (cases []Case) {
 		{Name: "2ms", Link: Link{Mbit: 200, RTT: 10 * ms, Queue: 2 * ms}},
 		{Name: "policer", Link: Link{Mbit: 200, RTT: 10 * ms, Queue: 20 * ms, Policer: true}},
 		{Name: "wan", Link: Link{Mbit: 200, RTT: 40 * ms, Queue: 12 * ms}},
+		{Name: "wan-5ms", Link: Link{Mbit: 100, RTT: 40 * ms, Queue: 5 * ms}},
 		{Name: "wan-2ms", Link: Link{Mbit: 100, RTT: 40 * ms, Queue: 2 * ms}},
 		{Name: "wan-policer", Link: Link{Mbit: 100, RTT: 40 * ms, Queue: 20 * ms, Policer: true}},
 	} {
-		for _, c := range mixes {
+		for i, c := range mixes {
+			if strings.HasPrefix(link.Name, "wan-") && i > 2 {
+				break // who came first decides these, as CUBIC's cycle takes seconds
+			}
 			c.Name, c.Link, c.Length = link.Name+"/"+c.Name, link.Link, 32*time.Second
 			cases = append(cases, c)
 		}
