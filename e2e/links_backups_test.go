@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
@@ -126,11 +125,9 @@ func TestARestartedNebulasTunnelKeepsOffOurLinkThatOnlyReceives(t *testing.T) {
 	check(t, b.Start())
 	b.reach(a, patience)
 	time.Sleep(failoverLimit)
-	var symptom error
 	if later := a.tunnelMoves()[moves:]; len(later) > 0 {
-		symptom = fmt.Errorf("the new tunnel had to move to %q", later)
+		t.Errorf("the new tunnel had to move to %q", later)
 	}
-	knownbug.Sometimes(t, "new-tunnel-begins-on-a-mute-link", symptom)
 }
 
 func TestANeverLinkCarriesNothingAsItsRouteBecomesTheBest(t *testing.T) {

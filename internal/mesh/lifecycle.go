@@ -19,8 +19,9 @@ import (
 // lifecycle makes and ends tunnels, and chooses each peer's primary.
 type lifecycle struct {
 	hostmap.Env
-	lanes  *lanes.Manager
-	relays *relay.Manager
+	lastHops lastHops
+	lanes    *lanes.Manager
+	relays   *relay.Manager
 	// lanePaths and nebulaPaths are the controllers of the two kinds of peer.
 	lanePaths   *lanePaths
 	nebulaPaths *nebula.Paths
@@ -182,15 +183,24 @@ func (r *lifecycle) firstPath(peer netip.Addr, laneway bool, arrival plane.Path,
 	if old := r.Table.Primary(peer); !laneway && r.nebulaPaths.SharesPath(old, arrival, now) {
 		return old.Path()
 	}
-	return r.keepHop(peer, arrival)
+	return r.keepHop(peer, arrival, now)
 }
 
-// keepHop holds a new tunnel's path to the next hop that a failover has put its peer's primary on. What arrives does not show which hop works.
-func (r *lifecycle) keepHop(peer netip.Addr, path plane.Path) plane.Path {
+// keepHop holds a new tunnel's path to the next hop that a failover has put its peer's last one on. What arrives does not show which hop works.
+func (r *lifecycle) keepHop(peer netip.Addr, path plane.Path, now mono.Time) plane.Path {
+	held := r.lastHops.find(peer, now)
 	if old := r.Table.Primary(peer); old != nil {
-		if held := old.Path(); r.Self.HeldToHop(held) && held.Local == path.Local && held.Addr == path.Addr {
-			path.Link = held.Link
-		}
+		held = old.Path()
+	}
+	if held.Local == path.Local && held.Addr == path.Addr && held.Addr.IsValid() && r.Self.HeldToHop(held) {
+		path.Link = held.Link
 	}
 	return path
+}
+
+// departed takes a peer's last tunnel as it ends.
+func (r *lifecycle) departed(t *hostmap.Tunnel, now mono.Time) {
+	if r.Self.HeldToHop(t.Path()) {
+		r.lastHops.add(t.Peer.Addr, t.Path(), now)
+	}
 }

@@ -146,6 +146,7 @@ func (m *Mesh) removed(t *hostmap.Tunnel, last bool, now mono.Time) {
 	endPings(t, 0)
 	if last {
 		m.dialer.Departed(t, now)
+		m.lifecycle.departed(t, now)
 		m.discovery.TunnelDown(now, t.Cert)
 		if m.peerChanged != nil {
 			m.peerChanged(t.Cert, false)

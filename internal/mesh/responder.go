@@ -278,7 +278,7 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	if crowded && now.Sub(a.replied) < laterAfter {
 		return
 	}
-	a.replied, from = now, r.lifecycle.keepHop(a.tunnel.Peer.Addr, from)
+	a.replied, from = now, r.lifecycle.keepHop(a.tunnel.Peer.Addr, from, now)
 	r.send(a, from, 0, now)
 	// A Laneway initiator leaves its first port only after some tries.
 	searching := a.offered && !a.steady && from.Addr.Port() != a.port

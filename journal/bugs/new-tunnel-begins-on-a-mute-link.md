@@ -1,4 +1,4 @@
-# Open: a restarted Nebula's tunnel begins on our link that cannot send
+# A restarted Nebula's tunnel began on our link that cannot send
 
 **Found by** the `vlinks4` and `wlinks4` testers, both models.
 
@@ -7,6 +7,7 @@ If the working link is in `lanes.links.backup` and has the best metric, the loss
 
 **Cause.** The [peer's record](../peer-records.md) knows which link is bad, but ends with the last tunnel, which the Nebula closes as it stops. Handshakes are repeated by every hop, and what comes back does not show which copy arrived. So the new tunnel begins on the best link, and must fail over.
 
-**Left to try.** No fix has been attempted. The hop that worked could be remembered for a few seconds after a close, though [a stale path loses data too](restarted-nebula-gets-a-stale-alias.md).
+**Fix** (`mesh/last_hops.go`). A hop that a failover chose is remembered for 30 s after the peer's last tunnel ends, and a new tunnel between the same addresses begins on it.
+If that hop has died meanwhile, the tunnel fails over as it did before. A Nebula that is away for longer still begins on the best link.
 
-**Test.** `TestARestartedNebulasTunnelKeepsOffOurLinkThatOnlyReceives` (e2e) is an expected failure.
+**Test.** `TestARestartedNebulasTunnelKeepsOffOurLinkThatOnlyReceives` (e2e) failed 4 runs of 4 before, and none of 20 after.
