@@ -3,6 +3,7 @@ package candidates
 import (
 	"laneway/internal/handover"
 	"laneway/internal/mono"
+	"laneway/internal/plane"
 	"laneway/internal/underlay"
 )
 
@@ -27,5 +28,26 @@ func (ps *Set) Inherit(saved []handover.Learnt, now mono.Time) {
 		if pr := ps.PairOf(route); pr != nil {
 			pr.poolLost = maxPoolLost + 1
 		}
+	}
+}
+
+// Save keeps a successor from taking a sender's silence for the end of its tunnel.
+func (l *Listener) Save(a *handover.Agreement, act plane.Activity) {
+	if l.first != 0 {
+		a.Streamed = l.last.Sub(l.first)
+	}
+	if l.Waiting(act) {
+		a.ListenedAfter = l.Probed.Sub(act.Heard)
+	}
+}
+
+// Inherit takes what Save wrote.
+func (l *Listener) Inherit(a *handover.Agreement, act plane.Activity) {
+	if a.Streamed > 0 {
+		l.first, l.last = act.DataHeard.Add(-a.Streamed), act.DataHeard
+	}
+	if a.ListenedAfter > 0 {
+		l.Probed = act.Heard.Add(a.ListenedAfter)
+		l.missed = l.Probed
 	}
 }

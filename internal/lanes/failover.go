@@ -13,16 +13,9 @@ import (
 
 // failover is what a driver keeps beside its path.Manager.
 type failover struct {
-	// sought is when a lighthouse last said that the peer is looking for us.
-	sought mono.Time
-	stream stream
-	// listened is when listen last sent a probe with no data outstanding, shown when showAddress last sent a test,
-	// missed when a stream was last found to have stopped, and requested when the mesh last asked for an answer.
-	listened, shown, missed, requested mono.Time
+	listener candidates.Listener
 	// reset is when HeardReset last counted.
 	reset mono.Time
-	// queries spaces those of announce.
-	queries path.Backoff
 	// inUse is the room for path.View.Lanes.
 	inUse []*path.Path
 }
@@ -210,7 +203,7 @@ func (k *driver) act(a path.Action, now mono.Time) {
 			k.openForSearch(now)
 		}
 	case path.Unreachable:
-		if now.Sub(k.failover.sought) < giveUp { // so it is alive, and one direction may still work
+		if now.Sub(k.failover.listener.Sought) < giveUp { // so it is alive, and one direction may still work
 			k.askToOpen(min(k.paths.Requested()+2*batchLanes, maxOutagePaths), true, now)
 		}
 		if k.listening() {

@@ -29,7 +29,7 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session, now mono.Time) {
 		Learnt: k.paths.Save(), PeerLost: k.summary.peer.Lost,
 		FrameMTU: k.mtu.Frames,
 	}
-	k.saveShelter(s.Agreement)
+	k.failover.listener.Save(s.Agreement, t.Activity())
 	if k.demand.spread {
 		s.Agreement.SpreadRate = k.demand.lightRate
 	}
@@ -74,7 +74,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 		k.paths.Reflect(peer.Reflection)
 	}
 	k.paths.Inherit(a.Learnt, now)
-	k.inheritShelter(a)
+	k.failover.listener.Inherit(a, t.Activity())
 	if own.Want > 0 {
 		k.demand.lastHeavy, k.demand.extra = now, max(0, int(own.Want)-m.host.Count)
 	}
@@ -100,27 +100,6 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k.timer, m.links[t] = m.timers.New(k.run), k
 	k.wake(now)
 	return nil
-}
-
-// saveShelter keeps the successor from taking a sender's silence for the end of its tunnel.
-func (k *driver) saveShelter(a *handover.Agreement) {
-	if s := k.failover.stream; s.first != 0 {
-		a.Streamed = s.last.Sub(s.first)
-	}
-	if k.listening() {
-		a.ListenedAfter = k.failover.listened.Sub(k.tunnel.Activity().Heard)
-	}
-}
-
-func (k *driver) inheritShelter(a *handover.Agreement) {
-	act := k.tunnel.Activity()
-	if a.Streamed > 0 {
-		k.failover.stream = stream{first: act.DataHeard.Add(-a.Streamed), last: act.DataHeard}
-	}
-	if a.ListenedAfter > 0 {
-		k.failover.listened = act.Heard.Add(a.ListenedAfter)
-		k.failover.missed = k.failover.listened
-	}
 }
 
 // parse returns nil unless b is a message of the kind M.

@@ -129,10 +129,10 @@ func (k *driver) waysIn() int {
 }
 
 // seekersPaths returns, for a round of n, the paths that the peer's own search has opened in its NAT or firewall, if that keeps ports,
-// and how many others the round is to have. A Punch would name them, but needs a path that works. A peer that is not searching has
+// and how many others the round is to have. A request would name them, but needs a path that works. A peer that is not searching has
 // opened none, and may be paused. So without a sign that it is, only a few are tried, and only if it is behind a NAT.
 func (k *driver) seekersPaths(n int, now mono.Time) (paths []*path.Path, others int) {
-	switch seeking, round := max(k.failover.sought, k.manager.Urged), k.manager.Failover().Rounds; {
+	switch seeking, round := max(k.failover.listener.Sought, k.manager.Urged), k.manager.Failover().Rounds; {
 	case !k.manager.Unanswered() || k.relayed():
 	case now.Sub(seeking) < giveUp && k.manager.SilentSince(seeking): // a peer that has heard us since has stopped
 		return k.toSearchPorts(0, candidates.MaxSearchPorts), n

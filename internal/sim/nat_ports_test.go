@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -115,7 +114,8 @@ func TestAModestLoadOpensNoMoreLanes(t *testing.T) {
 func TestStalledHostsNeverOpenMoreLanes(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{14, 32} {
-		knownbug.Sometimes(t, "lanes-miss-by-chance", newScene(t, seed).modestLoad(ms, func(s scene) { s.stall(5 * second) }))
+		s := newScene(t, seed)
+		s.check(s.modestLoad(ms, func(s scene) { s.stall(5 * second) }))
 	}
 }
 

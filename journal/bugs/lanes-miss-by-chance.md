@@ -1,4 +1,4 @@
-# Open: a tunnel can open too many lanes
+# A tunnel could open too many lanes, or miss a path
 
 **Found by** earlier runs of the simulation on other seeds than CI's three ([T5](../lasting-evidence.md)). A model ran six such tests again, on seeds 1 to 60.
 
@@ -11,6 +11,6 @@
 
 **The missed path** no longer shows, on 80 seeds, now that [paths into a NAT open as transfers begin](../nat-sessions.md). It was not traced. By arithmetic, the 48 that a host may hold still miss a route 1.3 times in 100.
 
-**The extra lanes** have not been traced or looked for on real daemons.
+**The extra lanes** no longer show either, on 300 seeds, where 2 of 60 had them. Much of path control has changed since, and which change ended them was not traced.
 
-**Test.** `TestStalledHostsNeverOpenMoreLanes` has two such seeds, as an expected failure.
+**Tests.** `TestStalledHostsNeverOpenMoreLanes` and `TestDownloadThroughANATFindsEveryPath`.

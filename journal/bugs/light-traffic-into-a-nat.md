@@ -7,7 +7,7 @@
 **Cause.** With no lanes, the NAT has one session. Only the client can open another, and it had no data out, so it suspected nothing. The server's Punch needs a path to the client.
 The lighthouse did pass the server's query on, but the client answered with one byte on the same dead pair of ports.
 
-**Fix** (`lanes/shelter.go`). Two signs make the client send one probe that is awaited as data is. Its answer comes by the dead path, so a search follows, and each probe of that opens a session.
+**Fix** (`candidates/listener.go`). Two signs make the client send one probe that is awaited as data is. Its answer comes by the dead path, so a search follows, and each probe of that opens a session.
 - A lighthouse's punch notice names a peer that has a tunnel, and that has been silent for 250 ms. This covers a path that died while the pair was idle.
 - A stream that has lasted 1.3 s stops for as long. This needs no lighthouse, whose own path into the NAT may have died too. It also ends the lanes of a sender that was killed (`lanes-dead-sender-keeps-lanes-open`).
 

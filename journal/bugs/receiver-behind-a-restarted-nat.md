@@ -7,7 +7,7 @@
 **Cause.** That fix kept a receiver's search from making the tunnel suspect, to spare it the removal. But suspicion also sent the tests on the tunnel's own path, which alone move a sender to a new mapping.
 Punches and probes do not, so the sender dropped the tunnel, and had no address to call.
 
-**Fix.** From a second after its unanswered probe, the receiver tests the tunnel's own path each second, until it hears the peer or has data to send (`showAddress` in `lanes/shelter.go`).
+**Fix.** From a second after its unanswered probe, the receiver tests the tunnel's own path each second, until it hears the peer or has data to send (`showAddress` in `candidates/listener.go`).
 A sender that still has the tunnel moves. One that has dropped it answers with a recv_error, which leads to a call. These tests do not end the tunnel, or take the place of punches.
 
 **A failed attempt.** The first try sent the test wherever the search would have raised the suspicion. It passed no case: a search with no data behind it gives up before even a short outage ends.

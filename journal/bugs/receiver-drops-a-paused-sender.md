@@ -7,7 +7,7 @@
 **Cause.** The receiver probes when a stream stops, to open other paths in its NAT. When nothing answered, it removed the tunnel as a sender would. But a sender calls again, and a receiver
 has no reason to. Its punches ended with the tunnel, and the NAT forgot the only way in. The earlier journal entry even listed the removal as a cost, without seeing what followed.
 
-**Fix.** A search that began with no data outstanding opens paths and gives up, and does not make the tunnel suspect (`listening` in `lanes/shelter.go`). The periodic check, which tests a tunnel that has spoken and not been answered, passes over those probes too.
+**Fix.** A search that began with no data outstanding opens paths and gives up, and does not make the tunnel suspect (`listening` in `candidates/listener.go`). The periodic check, which tests a tunnel that has spoken and not been answered, passes over those probes too.
 Data or any other message that leaves afterwards counts as before.
 
 **A second fix.** That removal was also what ended the lanes of a killed sender (`lanes-dead-sender-keeps-lanes-open`). At first a tunnel with lanes was still removed, after 30 s and only without `punchy.punch`.
@@ -26,5 +26,5 @@ The script's four cases take 1.0 to 5.8 s. `TestReceiverOfItsLighthousesStreamCa
 The same fault hid the test of `punchy.respond`, so a peer with a new address was not called back (`core3-sought-host-never-calls-back`). That takes 6.6 s again, as in b7a7fb0.
 
 **A regression of that: a receiver that lost an address during an outage dropped its sender.** The `vchaos3` tester, a model, found it (`vchaos3-moved-receiver-drops-silent-sender`). The stream never came back.
-The test that shows each peer a new address counted as such a message. Now the mesh says which messages need an answer (`Requested` in `lanes/shelter.go`): those of lighthouses and relays, and the call back.
+The test that shows each peer a new address counted as such a message. Now the mesh says which messages need an answer (`Requested` in `candidates/listener.go`): those of lighthouses and relays, and the call back.
 `TestReceiverThatMovesInAnOutageKeepsItsSilentSender` failed on every seed before.

@@ -6,7 +6,7 @@
 
 **Cause,** which the tester found. The receiver missed the stream and probed the sender, whose NAT admits nothing from the new address. A receiver [does not suspect the tunnel](receiver-drops-a-paused-sender.md), so it sent its lighthouse nothing.
 
-**Fix** (`announce` in `lanes/shelter.go`). Once its search is overdue, it asks the lighthouses for the sender, and again after 1 s and 2 s more. They learn its address, and tell the sender to punch.
+**Fix** (`announce` in `candidates/listener.go`). Once its search is overdue, it asks the lighthouses for the sender, and again after 1 s and 2 s more. They learn its address, and tell the sender to punch.
 The stream now stops for 1.8 s.
 
 **A second fix.** The download still stalled for 3.3 s, until TCP's fourth retry. A new tunnel ends the outage, and the third retry, which a failover would have sent again, stayed with the old one.

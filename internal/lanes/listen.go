@@ -2,61 +2,36 @@ package lanes
 
 import (
 	"slices"
-	"time"
 
+	"laneway/internal/candidates"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
-// A sender can take only the paths that the receiver's NAT or firewall has open, which for light traffic is one. When that dies,
-// the sender cannot say so, and only the receiver's own search opens others. This file has the two signs that start it.
+// This file carries out what a candidates.Listener decides.
 
-const (
-	// streamGap is the longest pause in a stream. It lets a datagram a second be late.
-	streamGap = 1300 * time.Millisecond
-	// A peer that has been heard within soughtSilence has a way to us, and can say by itself what it lacks.
-	soughtSilence = 250 * time.Millisecond
-	// A silent sender is shown our address each showGap, or once in showRatio of its silence if that is longer.
-	showGap   = time.Second
-	showRatio = 120
-	// Each of the announcements costs the sender a search. After them, early updates show the lighthouses our address.
-	announcements = 3
-)
-
-// stream is the peer's latest run of data, from its first datagram to its last.
-type stream struct{ first, last mono.Time }
-
-// watchStream probes the base's path once when a stream that has lasted stops, and returns when it is next due.
+// watchStream probes the base's path once when a run of the peer's data stops, and returns when it is next due.
 func (k *driver) watchStream(now mono.Time) mono.Time {
-	s, act := &k.failover.stream, k.tunnel.Activity()
-	if act.DataHeard > s.last {
-		if s.first == 0 || act.DataHeard.Sub(s.last) > streamGap {
-			s.first = act.DataHeard
-		}
-		s.last = act.DataHeard
-	}
-	if s.first == 0 || s.last.Sub(s.first) < streamGap || k.relayed() || !k.tunnel.Primary() {
+	listener, act := &k.failover.listener, k.tunnel.Activity()
+	listener.Heard(act.DataHeard)
+	if k.relayed() || !k.tunnel.Primary() {
 		return mono.Never
 	}
-	if due := s.last.Add(streamGap + k.host.lag.delay(now)); now < due {
-		return due
-	}
-	if s.first = 0; now.Sub(act.Heard) >= soughtSilence {
-		k.failover.missed, k.failover.queries = now, path.Backoff{}
+	stopped, due := listener.Stopped(act, k.host.lag.delay(now), now)
+	if stopped {
 		k.listen(now)
 	}
-	return mono.Never
+	return due
 }
 
 // Sought takes a lighthouse's word that the peer has asked where we are. One that has a tunnel does so when nothing answers it.
 func (m *Manager) Sought(t *plane.Tunnel, now mono.Time) {
 	k := m.links[t]
-	if k == nil || k.relayed() || now.Sub(t.Activity().Heard) < soughtSilence || now.Sub(k.failover.sought) < slowInterval {
+	if k == nil || k.relayed() || !k.failover.listener.Notice(t.Activity(), now) {
 		return
 	}
-	k.failover.sought = now
 	if k.paths.OwnNAT != wire.NoNAT { // so the peer is alive, and depends on the width of our search
 		k.manager.Urged = now
 	}
@@ -82,56 +57,42 @@ func (k *driver) listen(now mono.Time) {
 		k.probe(p, wire.Probe{}, 0, now)
 		p.Sent(now.Add(k.delay.allowed()))
 		if !slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.outstanding() > 0 }) {
-			k.failover.listened = now
+			k.failover.listener.Probed = now
 		}
 	}
 }
 
-// listening reports whether nothing has come since listen's probe, no data has left, and no request is unanswered. The peer may only be paused or cut off.
-// A host with nothing to send would not call it again, so its silence must not end the tunnel, which may be its only way to us.
-func (k *driver) listening() bool {
-	act := k.tunnel.Activity()
-	return k.failover.listened > max(act.Heard, act.DataSpoke) && k.failover.requested <= act.Heard
-}
+func (k *driver) listening() bool { return k.failover.listener.Waiting(k.tunnel.Activity()) }
 
 // Requested takes word that t has sent a message that needs an answer, as data does. From now on the peer's silence counts against it.
 func (m *Manager) Requested(t *plane.Tunnel, now mono.Time) {
 	if k := m.links[t]; k != nil {
-		k.failover.requested = now
+		k.failover.listener.Requested = now
 	}
 }
 
-// announce asks the lighthouses for a silent sender. That shows them our address, which may be new, and they have the sender open its NAT to it.
-// Only the end of a stream is a reason: if being sought were one, two idle hosts would seek each other for ever.
 func (k *driver) announce(now mono.Time) {
-	if f := &k.failover; f.missed > k.tunnel.Activity().Heard && now >= f.queries.At {
-		f.queries.Fail(nil, showGap, time.Hour, now)
-		if f.queries.Tries <= announcements {
-			k.host.Query(k.tunnel, now)
-		} else {
-			k.host.UpdateLighthouses(now)
-		}
+	switch k.failover.listener.Announce(k.tunnel.Activity(), now) {
+	case candidates.Query:
+		k.host.Query(k.tunnel, now)
+	case candidates.Update:
+		k.host.UpdateLighthouses(now)
+	case candidates.NoAnnouncement:
 	}
 }
 
 // showAddress tests the tunnel's own path while listening, and returns when it is next due. Our NAT may have forgotten its sessions.
 // Only a packet on that path moves the sender to the new one, or draws a recv_error, and so a call, if it has dropped the tunnel.
 func (k *driver) showAddress(now mono.Time) mono.Time {
-	f := &k.failover
 	if !k.listening() || k.relayed() || !k.tunnel.Primary() {
 		return mono.Never
 	}
-	if now >= f.showDue() {
+	show, due := k.failover.listener.Show(now)
+	if show {
 		k.tunnel.SendOn(k.tunnel.Path(), wire.TypeTest, wire.SubtypeTestRequest, nil, now)
-		f.shown = now
 		k.announce(now)
 	}
-	return f.showDue()
-}
-
-func (f *failover) showDue() mono.Time {
-	last := max(f.listened, f.shown)
-	return last.Add(max(showGap, last.Sub(f.listened)/showRatio))
+	return due
 }
 
 // ListenPort returns the port that t's peer says it listens on. A NAT may show another.
