@@ -107,6 +107,9 @@ func (k *driver) train(flows int, why path.Priority, now mono.Time) {
 	}
 }
 
+// stallLoss is how close to a peer's late answer a loss must be found, to be put down to the same stall.
+const stallLoss = 10 * path.ReportInterval
+
 // scheduled describes the lanes that have paths, and numbers returns their numbers.
 func (k *driver) scheduled(now mono.Time) (lanes []schedule.Lane) {
 	for _, l := range k.lanes {
@@ -117,7 +120,11 @@ func (k *driver) scheduled(now mono.Time) (lanes []schedule.Lane) {
 		if l.number != 0 && (k.demand.light[l.number] || k.demand.striping.wanted) {
 			flows = max(flows, 1)
 		}
-		lanes = append(lanes, l.scheduled(flows, now))
+		described := l.scheduled(flows, now)
+		if l.droppedAt.Sub(k.manager.Held).Abs() < stallLoss { // the peer's socket overflowed while it was stalled, and more lanes would not help
+			described.Dropped = 0
+		}
+		lanes = append(lanes, described)
 		lanes[len(lanes)-1].Striped = k.demand.striping.wanted && (l.load.Bulk == 0 || k.demand.striping.active)
 	}
 	return lanes

@@ -11,6 +11,9 @@
 
 **The missed path** no longer shows, on 80 seeds, now that [paths into a NAT open as transfers begin](../nat-sessions.md). It was not traced. By arithmetic, the 48 that a host may hold still miss a route 1.3 times in 100.
 
-**The extra lanes** no longer show either, on 300 seeds, where 2 of 60 had them. Much of path control has changed since, and which change ended them was not traced.
+**The extra lanes** came from the rule for policers: loss on every lane that recurs over 0.5 s. The network lost nothing, so it must be the stalled receiver's socket that overflowed, twice.
+Loss that is found within 200 ms of an answer which the peer was slow to give no longer counts there. The failures went from 2 of 300 to none of 600.
+
+**Wrong guesses.** That the bug had gone by itself: 300 seeds with jitter passed, and it then showed without. And that an old sample of a queue was counted again at each look. A trace showed no queue at all.
 
 **Tests.** `TestStalledHostsNeverOpenMoreLanes` and `TestDownloadThroughANATFindsEveryPath`.
