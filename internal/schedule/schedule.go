@@ -273,6 +273,9 @@ func (s *Scheduler) bestMove(m *model, lanes []int, ready []*candidate, turn boo
 			continue
 		}
 		for _, c := range ready {
+			if l.Striped && !m.free(c) { // its transfers have that path already
+				continue
+			}
 			share := c.shares(from)
 			g := m.worth(c, l.Flows, m.loads[c.slot].flows-share*l.Flows) / staying
 			if g > gain && share < 1.0/sharedScore && (why == Shared || m.holdsBack(i, c)) {

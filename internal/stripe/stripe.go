@@ -71,6 +71,8 @@ type Policy struct {
 	// out has the lanes that are left out. blind says that no probe suggested it, so that all without a transfer stay out until the verdict lapses.
 	out   Set
 	blind bool
+	// wasOut is what out was before the trial.
+	wasOut Set
 	// needed is the goodput that the trial must keep, or 0 if there is none. before is what it began with.
 	needed, before float64
 	// due is when the trial ends, or else when the next may begin.
@@ -115,9 +117,9 @@ func (p *Policy) Choose(lanes []Lane, queue func(a, b int) bool, rtt time.Durati
 	switch settle := max(minSettle, settleRTTs*rtt); {
 	case p.needed > 0 && (returned || now >= p.due && goodput < p.needed || p.due.Sub(now) < settle/2 && goodput < p.needed/2):
 		p.conclude(apart, now)
-		p.out, p.blind, p.due = Set{}, false, p.lapses
+		p.out, p.blind, p.due = p.wasOut, false, p.lapses
 	case p.needed > 0 && now >= p.due && p.blind && goodput > maxRise*p.before:
-		p.out, p.blind, p.needed, p.due = Set{}, false, 0, 0
+		p.out, p.blind, p.needed, p.due = p.wasOut, false, 0, 0
 	case p.needed > 0 && now >= p.due:
 		p.conclude(shared, now)
 	case p.needed > 0 && p.due.Sub(now) > settle*3/4: // a policer's bucket lets the first burst through
@@ -127,6 +129,7 @@ func (p *Policy) Choose(lanes []Lane, queue func(a, b int) bool, rtt time.Durati
 		p.meter.start(lanes, now)
 		p.due = max(p.due, now.Add(2*settle)) // the scheduler may part the next two by then
 	case now >= p.due:
+		p.wasOut = p.out
 		for _, m := range merges {
 			p.out[m.From], p.blind = true, p.blind || !queue(m.From, m.To)
 		}
