@@ -38,10 +38,12 @@ type Queue struct {
 // If it says so the packet, which may be a super-packet, is marked with CE, or else dropped.
 func (q *Queue) Signals(c *Controller, waited time.Duration, size, behind int, now mono.Time) bool {
 	rtt, _ := c.RTT()
-	// A short path's own queue is enough for that, and a packet that need not wait is sealed from the cache.
-	allowed := min(queueTarget+rtt, 3*max(0, rtt-minSpan))
+	allowed := queueTarget + rtt
 	if behind < superPacket {
 		allowed = turnTarget + rtt
+	} else if !c.background.hides(c.size) { // or each repair holds TCP's acknowledgements up, and it needs the slack
+		// A short path's own queue is enough, and a packet that need not wait is sealed from the cache.
+		allowed = min(allowed, 3*max(0, rtt-minSpan))
 	}
 	switch {
 	case c.PassedOn() > q.passed:
