@@ -8,6 +8,8 @@ func (c *Controller) overflowed() bool {
 	switch {
 	case r.marked || b.exceededBy(r.total):
 		return true
+	case c.state == policed && c.policer.queues && r.longest > 2*c.policer.depth: // no queue here is so long: a host has paused, and made a burst
+		return false
 	case c.state >= competing && queued && !b.hides(c.size):
 		return true
 	case c.size < 2*crowded:

@@ -79,6 +79,9 @@ func (c *Controller) burst() time.Duration {
 	if c.state == starting && c.bursts.rate() == 0 { // TCP leaves slow start if its acknowledgements are spread over half a round trip
 		return c.timeFor(c.Window())
 	}
+	if c.shortQueue() && c.policer.queues {
+		return min(lateness, max(c.queue.depth/2, lateness/2))
+	}
 	if c.full || c.overflowing > 0 {
 		return lateness
 	}
