@@ -148,7 +148,7 @@ func (l *lane) scheduled(flows float64, now mono.Time) schedule.Lane {
 	rtt, _ := window.RTT()
 	limit, since := 8*window.Policed(now), now.Sub(l.droppedAt)
 	if limit == 0 || rtt-l.path.RTT.Min > path.StandingQueue {
-		if s.Policed = false; !window.Queued() {
+		if s.Full, s.Policed = l.isQueued(now), false; !window.Queued() {
 			s.Eased = max(s.Eased, now.Sub(l.movedAt))
 		}
 		return s
