@@ -143,7 +143,7 @@ func (l *lane) scheduled(flows float64, now mono.Time) schedule.Lane {
 	if !window.Active(now) {
 		return s
 	}
-	s.Goodput, s.Prompt = min(8*window.Rate(), 2*s.Goodput), true
+	s.Goodput, s.Prompt = min(8*window.Rate(), s.Goodput), true
 	// A window tells a policer from loss that is the path's own. But it takes a queue that was full when it began for distance.
 	rtt, _ := window.RTT()
 	limit, since := 8*window.Policed(now), now.Sub(l.droppedAt)
@@ -154,8 +154,8 @@ func (l *lane) scheduled(flows float64, now mono.Time) schedule.Lane {
 		return s
 	}
 	// It meets its policer only now and then. In between it may be growing into room that another lane has left.
-	s.Goodput, s.Policed = min(limit, 2*l.txRate), since < l.memory() || since.Seconds()*limit < policedBits
-	s.Full = s.Policed
+	s.Goodput, s.Full, s.Policed = max(min(limit, 2*l.txRate), s.Goodput), true, true
+	s.Rising = since >= l.memory() && since.Seconds()*limit >= policedBits
 	return s
 }
 

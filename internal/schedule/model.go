@@ -141,7 +141,7 @@ func (m *model) holdsBack(lane int, other *candidate) bool {
 	longer := func(ours, theirs time.Duration) bool { return ours > calmRatio*(theirs+path.Resolution) }
 	// If it is distance, the lane's flows take that much longer to speed up.
 	far := longer(delay-m.nearest, other.delay-m.nearest) && m.unchanged > 2*settleRTTs*(c.base()-m.nearest)
-	return m.lanes[lane].Policed || other.samples > 0 && (longer(delay-c.base(), other.wait()) || far)
+	return m.lanes[lane].Policed && !m.lanes[lane].Rising || other.samples > 0 && (longer(delay-c.base(), other.wait()) || far)
 }
 
 // suffers reports whether a lane's path costs it anything: it loses data, or delays a packet's worth more than the nearest path would.
@@ -205,7 +205,7 @@ func (s *Scheduler) measure(m *model) {
 	for _, i := range m.loaded {
 		l := m.lanes[i]
 		s.site.carried(l.Goodput, m.now)
-		limited := m.long(m.on[i].waitNow()) || l.Full && m.now.Sub(s.changed)-l.Eased > s.settleTime()/2
+		limited := m.long(m.on[i].waitNow()) || l.Full && !l.Rising && m.now.Sub(s.changed)-l.Eased > s.settleTime()/2
 		on := m.on[i]
 		if on.allowed = max(on.allowed, l.Goodput); limited && l.Policed {
 			on.allowed, on.policed = m.loads[on.slot].goodput, m.now

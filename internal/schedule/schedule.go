@@ -29,6 +29,8 @@ type Lane struct {
 	// Eased is how long ago a Full lane last showed it, and Dropped when it was last found to have lost data.
 	Eased   time.Duration
 	Dropped mono.Time
+	// Rising says that a Policed lane has not met its limit of late, and may have more room.
+	Rising bool
 	// Prompt says that Goodput is a window's, which follows a change within a few round trips.
 	Prompt bool
 	// Striped says that its transfers take other lanes too. A low Goodput is then no fault of the path, and another lane would add to theirs.
