@@ -239,7 +239,7 @@ func (c *Controller) Inherit(from *Controller, samePath bool, _ mono.Time) {
 		c.size, c.delays.bare = from.size, from.delays.bare
 	default:
 		c.peak = from.peak
-		first := min(max(from.allowed(), initialWindow/8), initialWindow) // a flow from a slow path may well find another
+		first := min(max(from.allowed(), initialWindow/16), initialWindow) // a flow from a slow path may well find another
 		c.size, c.delays.bare = max(from.rate*from.span(0)/2, first), from.delays.bare
 	}
 }
