@@ -83,10 +83,10 @@ const (
 	// A lost test takes the share fall off the rate, or off headroom times what was really sent.
 	fall     = 0.05
 	headroom = 1.1
-	// The path's own loss is a mean over backgroundTests, and at most maxBackground: 2.5% each way. backgroundMargin covers the mean's error.
-	backgroundTests  = 500
-	maxBackground    = 0.05
-	backgroundMargin = 2
+	// The path's own loss is a mean over backgroundTests, and at most maxBackground: 2.5% each way. As much again, up to maxMargin, covers the mean's error.
+	backgroundTests = 500
+	maxBackground   = 0.05
+	maxMargin       = 0.02
 	// A run of lost tests cancels runWeight single ones.
 	runWeight = 3
 	// paceReview is the least time over which a rate is measured.

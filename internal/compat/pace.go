@@ -73,7 +73,7 @@ func (b *backgroundLoss) exceeded(pr *prober, lowRate bool) bool {
 		}
 		b.share = min(max(0, b.share+(single-b.share*tests)/max(backgroundTests, tests)), maxBackground)
 	}
-	left := min(b.allowance+backgroundMargin*b.share*tests, b.share*backgroundTests) - losses
+	left := min(b.allowance+(b.share+min(b.share, maxMargin))*tests, b.share*backgroundTests) - losses
 	b.allowance = max(left, 0)
 	return left < 0
 }
