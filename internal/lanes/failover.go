@@ -39,7 +39,13 @@ func (k *driver) check(l *lane, now mono.Time) {
 		tolerance += k.share.usualLoss()
 	}
 	lossier := func(other *lane) bool { return other.recentLost > l.recentLost && other.loss() > l.loss() }
-	if l.dropped && l.loss() > tolerance && now >= l.suspicions.At && !p.LossSuspected() && !slices.ContainsFunc(k.lanes, lossier) {
+	// Many small windows in one queue lose several percent, and a train's probes more. A path that was first timed in that queue does not show it.
+	explains := func(other *lane) bool {
+		return other.path != nil && other.path.RTT.Queued() && l.loss() < min(4*other.loss(), path.FairLoss+maxCrowdLoss)
+	}
+	if l.load.Bulk > 0 && slices.ContainsFunc(k.lanes, explains) {
+		p.Excuse(now)
+	} else if l.dropped && l.loss() > tolerance && now >= l.suspicions.At && !p.LossSuspected() && !slices.ContainsFunc(k.lanes, lossier) {
 		l.suspicions.Forgive(slowInterval, now)
 		l.suspicions.Fail(k.host.Rand, path.ReportInterval, path.RetestInterval*2/3, now) // before jitter
 		p.SuspectLoss(l.loss())
