@@ -107,6 +107,8 @@ func (w *Monitor) view(v View, now mono.Time) path.View {
 	// Silence on every path is more likely an overload, of this host or the peer. Little data is not worth adding to that.
 	if w.light() && !v.DeadPaths || v.Crowded {
 		breadth, patience = path.Sparing, w.timeout()
+	} else if w.light() && v.ManySilent {
+		breadth = path.Steady
 	}
 	return path.View{
 		Source: source{w, v}, Budget: v.Budget, Lanes: []*path.Path{w.current}, Breadth: breadth, Migrating: w.migrating(v, now),

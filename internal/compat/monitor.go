@@ -35,6 +35,8 @@ type View struct {
 	AcceptsRecvErrors bool
 	// Crowded says that many peers are silent and no path is known to have failed, so that the cause may be an overload.
 	Crowded bool
+	// ManySilent says that many peers are silent, for whatever reason.
+	ManySilent bool
 	// DeadPaths says that some of this host's paths, to any peer, have lately been found dead.
 	DeadPaths bool
 	Budget    *path.Budget
@@ -288,6 +290,10 @@ func (w *Monitor) ProbeAnswered(index wire.Index, budget *path.Budget, now mono.
 func (w *Monitor) Step(v View, now mono.Time) Plan {
 	w.actions = w.actions[:0]
 	w.discountPause()
+	// Other tunnels have shown that the silence of many is due to dead paths. A trial for each would overload this host.
+	if w.current.Caution = caution; v.ManySilent && !v.Crowded && w.light() {
+		w.current.Caution = 0
+	}
 	if v.Datagrams > sparedDatagrams {
 		w.manager.Busy = 0
 	}

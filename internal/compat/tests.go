@@ -61,6 +61,10 @@ func (w *Monitor) test(v View, now mono.Time) mono.Time {
 		if w.light() {
 			gap = time.Second / lightRate
 		}
+		if w.light() && v.ManySilent { // whose searches come first
+			due = w.due(v, now)
+			break
+		}
 		due = t.last.Add(min(Interval, time.Duration(float64(gap)*w.prober.ledger.Tolerance()/path.FairLoss)))
 	// While the way back is full, only tests that leave together show what the way there loses.
 	case w.load.filling && w.load.inward && now.Sub(w.prober.lastLost) < lightInterval && (now == t.last || t.unanswered == 0):

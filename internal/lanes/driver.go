@@ -321,11 +321,8 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 			continue
 		}
 		l := k.lanes[p.Lane]
-		presumed, droppedAt := l.presumed, l.droppedAt
+		presumed := l.presumed
 		n := l.progress(p, k.mtu.size(), k.delay.allowed(), now)
-		if now.Sub(k.manager.Held) < k.pto()+path.MaxAckDelay { // the peer has just stalled, so its socket overflowed, and not the path
-			l.droppedAt = droppedAt
-		}
 		if l.presumed < presumed && len(msg.Echoes) == 0 { // so the peer has seen no exchange, and awaits a report
 			k.echoes.requestReport(now)
 		}
@@ -335,7 +332,7 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 				clean = 0
 			}
 			k.record.Arrived(l.path, 0, clean, now)
-			k.manager.Delivered, k.mtu.passed = now, max(k.mtu.passed, l.path.Validated)
+			k.manager.Delivered, k.mtu.passed = max(k.manager.Delivered, arrived), max(k.mtu.passed, l.path.Validated)
 			k.host.Budget.Delivered(uint64(n) * uint64(p.Longest))
 			if l.timed == now {
 				k.inbound.Bound(l.took+path.ReportInterval+k.delay.allowed(), now)

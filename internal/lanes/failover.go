@@ -3,6 +3,7 @@ package lanes
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"laneway/internal/candidates"
 	"laneway/internal/mono"
@@ -120,7 +121,8 @@ func (k *driver) manage(now mono.Time) mono.Time {
 func (k *driver) view(now mono.Time) path.View {
 	v := path.View{
 		Source: k, Budget: k.host.Budget, Lanes: k.failover.inUse[:0], Wanted: k.greeting.wanted(), Hurry: k.demand.heavy, Fixed: k.relayed(),
-		Timeout: k.timeout(), Overloaded: k.delay.overloaded() && k.lanes[0].isFull(now), Size: k.mtu.size(), Passed: k.mtu.passed, Spoke: k.tunnel.Activity().DataSpoke,
+		DeadPaths: k.host.deadPaths.recent(now), Timeout: k.timeout(), Overloaded: k.delay.overloaded() && k.lanes[0].isFull(now),
+		Size: k.mtu.size(), Passed: k.mtu.passed, Spoke: k.tunnel.Activity().DataSpoke,
 	}
 	// Lanes that no flow waits for are not probed for until they are open, so the peer's queue of handshakes paces the probes too.
 	if now.Sub(k.demand.lastHeavy) > slowInterval {
@@ -282,5 +284,15 @@ func (k *driver) declareDead(lane int, moved, now mono.Time) {
 		k.moves[i].Reason = ReasonDead
 		k.host.Log.Info("lane moved", "peer", k.name, "lane", lane, "from", k.moves[i].From, "to", k.moves[i].To, "reason", ReasonDead)
 	}
+	k.host.deadPaths.found(now)
 	k.host.PathFailed(now)
 }
+
+// deadPathMemory is about how long the other tunnels that one fault has hit take to find it.
+const deadPathMemory = 10 * time.Second
+
+// deadPaths is when any of a host's tunnels last found one.
+type deadPaths struct{ at mono.Time }
+
+func (d *deadPaths) found(now mono.Time)       { d.at = now }
+func (d *deadPaths) recent(now mono.Time) bool { return d.at != 0 && now.Sub(d.at) < deadPathMemory }

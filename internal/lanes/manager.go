@@ -97,9 +97,10 @@ type Options struct {
 
 // host is what all of a Manager's links share.
 type host struct {
-	sites schedule.Sites
-	load  hostLoad
-	lag   hostLag
+	sites     schedule.Sites
+	load      hostLoad
+	lag       hostLag
+	deadPaths deadPaths
 	Options
 	candidates.Host
 	stats Stats

@@ -48,6 +48,10 @@ func (b *Budget) affords(why Priority, probes, size int, now mono.Time) bool {
 // Answered credits the answer to a probe of some size. It pays for a lost one too, but only into the reserves.
 func (b *Budget) Answered(size int) { b.refill(2 * cost(size)) }
 
+// FailedOver credits a search that has found a way around a silent path. It shows that the host's
+// other searches meet dead paths too, and no overload. So it pays for four whole ones, however few probes were answered.
+func (b *Budget) FailedOver() { b.refill(4 * (firstRoundWidth << wideRounds) * ProbeOverhead) }
+
 // Delivered credits data that a peer has acknowledged.
 func (b *Budget) Delivered(bytes uint64) { b.spent = max(0, b.spent-ProbeShare*float64(bytes)) }
 

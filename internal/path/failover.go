@@ -96,8 +96,14 @@ func (m *Manager) failoverRound(lanes []int, round Round, silent bool) {
 	}
 	// Silence on every path is the peer's, and more probes would only add to its load.
 	alive := !m.SilentSince(search.Began) || m.Urged >= search.Began.Add(-m.base().RTT.PTO())
-	if search.Rounds > 1 && !alive || m.view.Breadth == Sparing {
+	if search.Rounds > 1 && !alive || m.view.Breadth == Sparing || m.view.Breadth == Steady {
 		own, round.Others = 1, search.silentWidth(m.view.Breadth)
+		if m.view.Breadth == Shared && m.view.DeadPaths && search.Rounds <= wideRounds {
+			round.Others = search.silentWidth(Wide)
+		}
+	}
+	if m.view.Breadth == Steady && len(m.answering(0, search.Began)) > 0 {
+		round.Others = 0
 	}
 	if m.view.Budget.Spend(Failover, own*len(lanes), 0, m.now) {
 		for _, lane := range lanes {
@@ -241,6 +247,7 @@ func (m *Manager) leave(lane int, to *Path) {
 	}
 	switch from.fault {
 	case Silent:
+		m.view.Budget.FailedOver()
 		ask, wait := m.now.Add(MaxPTO/2), max(MaxPTO/2, m.view.Timeout)
 		otherPort := to != nil && to.Route.Addr.Port() != from.Route.Addr.Port()
 		bursts, length := 1, lastProbes

@@ -56,6 +56,8 @@ type View struct {
 	Hurry  bool
 	// Overloaded says that either host may be dropping much of what it is sent.
 	Overloaded bool
+	// DeadPaths says that this host has just found some, so that silence is more likely theirs than the peer's.
+	DeadPaths bool
 	// Fixed says that there is no other path to be had.
 	Fixed bool
 	// Breadth applies while the peer is silent on every path, and Sparing at all times.

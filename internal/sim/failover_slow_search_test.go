@@ -121,7 +121,7 @@ func TestStreamFromNebulaIsNoAnswerToOurs(t *testing.T) {
 // About 270 tunnels search at once. The hub's machine carries 10,000 datagrams a second, which is five times their data.
 func TestHubLeadsACrowdOfNebulasOffThreeDeadPaths(t *testing.T) {
 	t.Parallel()
-	s := newScene(t, 1)
+	s := newScene(t, max(*oneSeed, 1))
 	c := s.crowd(450, func(h *sim.Host, isHub bool) { h.Nebula = !isHub })
 	var flows []*sim.Flow
 	for _, h := range c.peers {
@@ -136,6 +136,7 @@ func TestHubLeadsACrowdOfNebulasOffThreeDeadPaths(t *testing.T) {
 	var symptom error
 	if late := slices.DeleteFunc(flows, func(f *sim.Flow) bool { return overdue(f) == nil }); len(late) > 0 {
 		symptom = fmt.Errorf("%d flows stalled for over %v", len(late), promise)
+		s.want(len(late) <= 25, "%v", symptom)
 	}
 	knownbug.Sometimes(t, "crowd-of-nebulas-moves-slowly", symptom)
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 )
 
@@ -18,12 +17,14 @@ func TestHubMovesACrowdThatFailsAtOnce(t *testing.T) {
 
 func TestHubMovesACrowdToTheLastPath(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "hub-loses-a-carrier", failCrowdAtOnce(t, 600, 7))
+	if err := failCrowdAtOnce(t, 600, 7); err != nil {
+		t.Error(err)
+	}
 }
 
 // The flows keep step, so their searches all begin at once, as they do when a link loses its carrier.
 func failCrowdAtOnce(t *testing.T, peers, deadPaths int) error {
-	s := newScene(t, 1)
+	s := newScene(t, max(*oneSeed, 1))
 	c := s.crowd(peers, func(*sim.Host, bool) {})
 	var flows []*sim.Flow
 	for _, h := range c.peers {

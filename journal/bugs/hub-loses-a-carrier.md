@@ -1,4 +1,4 @@
-# Open: a few of a hub's hundreds of tunnels are slow to move when all fail at once
+# A few of a hub's hundreds of tunnels were slow to move when all failed at once
 
 **Found by** a tester, a model. Script: `core3-hub-loses-carrier`. Promises B4 and H3.
 
@@ -25,6 +25,15 @@ The script, with 300 peers, then stalled for 1.0 s at most. It was not run with 
 
 **Cost.** While the budget is spent, a silent peer is looked for at other addresses up to 2 s later.
 
-**Still open.** With seven paths dead, too few probes are answered to pay for the rest: about 600 flows of 900 are late, as before.
+**With seven paths dead,** too few probes were answered to pay for the rest, and about 600 flows of 900 were still late. The budget took that silence for an overload, though tunnels were failing over all the while, which no overload causes.
+So one tunnel's failover now counts for the others. These are of 600 flows, on one seed:
 
-**Tests.** `TestHubMovesACrowdThatFailsAtOnce` is the third row. `TestHubMovesACrowdToTheLastPath` is an expected failure.
+| Change | Flows that stall for over 3 s |
+|---|---|
+| Each failover refills the reserves by two whole searches (`Budget.FailedOver`) | 1 |
+| By four | 1 |
+| And for 10 s after a dead path is found, searches try 126 ports, not 42 | 0, and on seven more seeds |
+
+The wrong guess was that the last flow still lacked budget. With 600 searches, 42 ports miss the one path about twice by chance. The script was not run again on real daemons.
+
+**Tests.** `TestHubMovesACrowdThatFailsAtOnce` and `TestHubMovesACrowdToTheLastPath`.

@@ -138,7 +138,7 @@ func (n *Paths) step(t *hostmap.Tunnel, now mono.Time) {
 	view := compat.View{
 		Counters: t.Counters(), Ports: len(n.Self.Ports), Pairs: func(costly bool) []plane.Path { return n.mesh.Pairs(t, costly) }, Cheaper: n.Self.Cheaper,
 		AcceptsRecvErrors: n.Self.Config.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: n.Budget, Cost: n.Self.Links.Cost, Hops: n.Self.Links.Hops,
-		Crowded: len(n.silent) > hostmap.Few && now.Sub(n.failed) > revalidationRest, DeadPaths: n.failed != 0 && now.Sub(n.failed) < widenAfterFailure,
+		ManySilent: len(n.silent) > hostmap.Few, Crowded: len(n.silent) > hostmap.Few && now.Sub(n.failed) > revalidationRest, DeadPaths: n.failed != 0 && now.Sub(n.failed) < widenAfterFailure,
 	}
 	plan := s.monitor.Step(view, now)
 	if delete(n.silent, t); s.monitor.Silent() {
