@@ -17,7 +17,7 @@ The live tunnel that real storms lost, twice in about 20, was not looked for. `T
 
 | Queries of late | The caller | Result, in simulation |
 |---|---|---|
-| Up to 3 | Goes wide at 2 s, as with no lighthouse | With seven paths dead, none of 12 seeds takes over 3 s, against 34 of 40 |
+| Up to 3 | Goes wide at 2 s, as with no lighthouse, unless the host may be behind a NAT. There it only took 55 more sessions | With seven paths dead, none of 12 seeds takes over 3 s, against 34 of 40 |
 | From 32, for a Nebula | Sends one copy in 450 ms, two in three from the pool | The hub hears 1,311 handshake messages, against 3,476, and 2,116 from Nebulas. All meet in 4.8 s, and Nebulas in 4.6 |
 
 **Left.** A Nebula lighthouse says nothing, and then all is as before. A caller of a popular Nebula whose first message is lost waits 0.5 s, not 0.1.

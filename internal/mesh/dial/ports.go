@@ -27,6 +27,12 @@ const (
 // sparesCrowd reports whether the dial has sent its first copy to such a host.
 func (dl *Dial) sparesCrowd() bool { return dl.retry.callers == wire.ManyCallers && len(dl.tried) > 0 }
 
+// unexplained reports whether neither other callers nor a NAT can be why the host is silent. One behind a NAT has several addresses.
+func (dl *Dial) unexplained() bool {
+	open := len(dl.tried) == 1 || dl.answer != nil && dl.answer.NAT == wire.NoNAT
+	return open && dl.retry.callers == wire.FewCallers
+}
+
 // sendFromAltPorts sends message 1 from alternate source ports too.
 func (d *Dialer) sendFromAltPorts(dl *Dial, priority path.Priority, now mono.Time) {
 	schedule := patientAltPorts
@@ -43,7 +49,7 @@ func (d *Dialer) sendFromAltPorts(dl *Dial, priority path.Priority, now mono.Tim
 	if dl.rounds++; dl.sparesCrowd() && now.Sub(dl.sent) < crowdGap {
 		return
 	}
-	if dl.retry.crowded = dl.retry.crowded || d.silent > crowdDials; dl.retry.crowded || dl.sparesCrowd() || dl.retry.callers != wire.FewCallers && d.calm(dl.began, now) {
+	if dl.retry.crowded = dl.retry.crowded || d.silent > crowdDials; dl.retry.crowded || dl.sparesCrowd() || !dl.unexplained() && d.calm(dl.began, now) {
 		n = min(n, 1)
 	}
 	// A sheltered peer opens its NAT only to the ports that a lighthouse has named. In a crowd they take every other turn.
