@@ -28,14 +28,14 @@ type classCheck struct {
 }
 
 // checkClasses probes a lane that carries several classes, and asks for a report with the echo.
-func (k *driver) checkClasses(l *lane, now mono.Time) {
+func (f *failover) checkClasses(l *lane, now mono.Time) {
 	c := &l.classes
 	if now.Sub(c.probed) < classProbeGap || now < l.classMoves.At || !l.HasClasses() || !l.working(now) {
 		return
 	}
-	if sent := l.Sent().Datagrams; sent > c.sent && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
+	if sent := l.Sent().Datagrams; sent > c.sent && f.host.Budget.Spend(path.Handshake, 1, 0, now) {
 		c.probed, c.sent = now, sent
-		k.probe(l.path, wire.Probe{Report: &wire.Report{Sent: int64(now)}}, 0, now)
+		f.probe(l.path, wire.Probe{Report: &wire.Report{Sent: int64(now)}}, 0, now)
 	}
 }
 

@@ -105,11 +105,11 @@ func (d *demand) lanesByFlow(choose bool, now mono.Time) int {
 func (k *driver) negotiate(now mono.Time) mono.Time {
 	g := &k.greeting
 	if !k.tunnel.Initiator() && len(k.lanes) > 1 && k.lanes[1].attempt <= g.peer.Closed {
-		k.closeLanes(now)
+		k.opener.closeLanes(now)
 	}
-	limit, deserted := k.host.Limit, k.deserted(now)
+	limit, deserted := k.host.Limit, k.senderWatch.deserted(now)
 	if deserted && len(k.lanes) > 1 { // if the peer returns, a limit of 0 has it close its ends
-		k.closeLanes(now)
+		k.opener.closeLanes(now)
 		limit = 0
 	} else if g.refusalUnheard() {
 		limit = 0
@@ -123,7 +123,7 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 	}
 	k.directStreams()
 	if g.declare(hello); k.tunnel.Initiator() {
-		next = min(next, k.lead(now))
+		next = min(next, k.opener.lead(now))
 		hello.Opened, hello.Closed = k.opener.opened, k.opener.closed
 		g.declare(hello)
 	}
@@ -178,11 +178,11 @@ func (k *driver) publish(now mono.Time) {
 		if l.path == nil {
 			continue
 		}
-		l.lapsed = now >= k.lapses(l)
+		l.lapsed = now >= k.keepalives.lapses(l)
 		delay, light := &l.path.Delay, &k.demand.light[i]
 		*light = k.demand.spread && (l.load.Bulk == 0 || 2*free < len(k.lanes)-1) && (*light || k.lanes[0].isFull(now) || delay.Base() < base.Base()+farMargin)
 		view[i] = place.Lane{
-			Usable: mayUse && k.ready(l) && !l.lapsed, Full: l.isFull(now), Light: *light, Unproved: !k.proved(l, now), Penalty: l.penalty,
+			Usable: mayUse && k.ready(l) && !l.lapsed, Full: l.isFull(now), Light: *light, Unproved: !k.prover.proved(l, now), Penalty: l.penalty,
 			Slow: base.Known && delay.Smoothed > base.Smoothed+2*(base.Variation+path.Resolution),
 		}
 		if l.mayHaveFailed(now) {

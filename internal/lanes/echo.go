@@ -79,13 +79,13 @@ func (e *echoes) take(doubt bool) (answers []wire.Echo, back []plane.Path) {
 
 // takeEchoes returns what to send now, and by which paths beside the base's. While both ends search, neither moves until
 // a full-size probe is echoed, and the way back may be dead too. So echoes also take a path that our own search has found.
-func (k *driver) takeEchoes(now mono.Time) (answers []wire.Echo, also []plane.Path) {
-	searching := k.base().MayHaveFailed(now)
-	if answers, also = k.echoes.take(searching); answers == nil || !searching {
+func (r *reporter) takeEchoes(now mono.Time) (answers []wire.Echo, also []plane.Path) {
+	searching := r.base().MayHaveFailed(now)
+	if answers, also = r.echoes.take(searching); answers == nil || !searching {
 		return answers, also
 	}
-	for _, p := range k.manager.Tried() {
-		if p.Answered != 0 && p.Answered >= k.manager.Failover().Began {
+	for _, p := range r.manager.Tried() {
+		if p.Answered != 0 && p.Answered >= r.manager.Failover().Began {
 			return answers, slices.Compact(append(also, p.Route))
 		}
 	}

@@ -33,7 +33,7 @@ func TestLaneThatHasLeftAFaultyPathTriesECNAgain(t *testing.T) {
 		if c.why == reasonRekey {
 			to = l.path
 		}
-		k := &driver{host: &host{Options: Options{Ports: []uint16{4242, 61000}, Log: slog.New(slog.DiscardHandler)}}, tunnel: tunnel, lanes: []*lane{l}}
+		k := &env{host: &host{Options: Options{Ports: []uint16{4242, 61000}, Log: slog.New(slog.DiscardHandler)}}, tunnel: tunnel, lanes: []*lane{l}}
 		k.host.MTU = func(*plane.Tunnel) int { return 1300 }
 		k.record, k.mtu.MTU = new(path.Record), new(path.MTU)
 		if k.migrate(l, to, c.why, 0, mono.Start.Add(slowInterval)); l.path != to {

@@ -41,7 +41,7 @@ func (k *driver) heardActive(began, now mono.Time) mono.Time {
 		k.tunnel.SleepDeferred(path.ReportInterval) // before looking, so that no packet falls between
 		if base := k.lanes[0]; base.settleExchange(began, now) {
 			base.sample(false, now)
-			k.wake(min(k.idleDue, k.watchStream(now)))
+			k.wake(min(k.idleDue, k.senderWatch.watchStream(now)))
 			return mono.Never
 		}
 	}

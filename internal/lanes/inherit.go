@@ -29,7 +29,7 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session, now mono.Time) {
 		Learnt: k.paths.Save(), PeerLost: k.summary.peer.Lost,
 		FrameMTU: k.mtu.Frames,
 	}
-	k.failover.listener.Save(s.Agreement, t.Activity())
+	k.senderWatch.listener.Save(s.Agreement, t.Activity())
 	if k.demand.spread {
 		s.Agreement.SpreadRate = k.demand.lightRate
 	}
@@ -40,7 +40,7 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session, now mono.Time) {
 	for i, l := range k.lanes {
 		saved := &s.Lanes[i]
 		saved.Lost = l.lost
-		if at := k.lapses(l); at != mono.Never {
+		if at := k.keepalives.lapses(l); at != mono.Never {
 			saved.Unanswered = candidates.TrustedLife - at.Sub(now)
 		}
 		if saved.Attempt, saved.Reached, saved.Count = l.attempt, l.reached, l.count; l.path != nil {
@@ -61,7 +61,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	}
 	k := newDriver(&m.host, t, name, now)
 	k.greeting = greeting{own: *own, peer: *peer, acked: a.Acked, wantedSince: a.WantedSince}
-	k.opener = opener{attempt: a.Attempt, opened: a.Opened, closed: a.Closed, sent: parse[*wire.LaneHandshake](a.Reply)}
+	k.opener.attempt, k.opener.opened, k.opener.closed, k.opener.sent = a.Attempt, a.Opened, a.Closed, parse[*wire.LaneHandshake](a.Reply)
 	k.paths.Primary, k.mtu.Limit, k.mtu.Searched = t.Path(), max(0, a.MTU), now
 	k.mtu.Frames = a.FrameMTU
 	k.fitDevice()
@@ -74,7 +74,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 		k.paths.Reflect(peer.Reflection)
 	}
 	k.paths.Inherit(a.Learnt, now)
-	k.failover.listener.Inherit(a, t.Activity())
+	k.senderWatch.listener.Inherit(a, t.Activity())
 	if own.Want > 0 {
 		k.demand.lastHeavy, k.demand.extra = now, max(0, int(own.Want)-m.host.Count)
 	}
@@ -93,7 +93,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 			k.record.Arrived(l.path, 0, 0, l.timed)
 		}
 	}
-	k.summary.toldLost, k.summary.txBefore = k.lost(), k.lost()
+	k.summary.toldLost, k.summary.txBefore = k.summary.lost(), k.summary.lost()
 	k.summary.peer.Lost, k.summary.rxBefore = a.PeerLost, a.PeerLost
 	k.publish(now)
 	k.stir(now)

@@ -4,7 +4,7 @@
 //
 // Each host routes only what it sends. It learns from the peer's reports of how far each lane has got,
 // and from probes, which are echoed with their arrival times. Package path judges whether a path works,
-// and package schedule which is best. A driver runs them for one tunnel: start at driver.step.
+// and package schedule which is best. A driver runs them for one tunnel, in parts that share an env: start at driver.step.
 //
 // It belongs to one goroutine, and has no clock or socket of its own.
 package lanes
@@ -170,7 +170,7 @@ func (m *Manager) Remove(t *plane.Tunnel) {
 	k.removed = true
 	k.share.leave()
 	for _, l := range k.lanes {
-		k.closeAccount(l)
+		k.summary.closeAccount(l)
 	}
 	k.endPings(mono.Never)
 }
@@ -233,9 +233,9 @@ func (m *Manager) SetLinks(links *uplink.Set) { m.host.Links = links }
 
 // Reroute applies the links to a tunnel whose paths were chosen by old.
 func (m *Manager) Reroute(t *plane.Tunnel, old *uplink.Set, now mono.Time) {
-	if k := m.links[t]; k != nil && (k.obeyRoutes(old, now) || !slices.Equal(old.Offer(nil), m.host.Links.Offer(nil))) {
+	if k := m.links[t]; k != nil && (k.pairs.obeyRoutes(old, now) || !slices.Equal(old.Offer(nil), m.host.Links.Offer(nil))) {
 		k.paths.Expedite()
-		k.refreshPairs(now)
+		k.pairs.refreshPairs(now)
 		k.wake(now)
 	}
 }

@@ -3,8 +3,10 @@ package lanes
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
+	"laneway/internal/candidates"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 )
@@ -29,16 +31,16 @@ type Move struct {
 
 // migrate starts a new leg on a path, or with nil leaves the lane's flows to the others. The peer waits up to drain
 // for the markers on the old leg.
-func (k *driver) migrate(l *lane, to *path.Path, why string, drain time.Duration, now mono.Time) {
+func (en *env) migrate(l *lane, to *path.Path, why string, drain time.Duration, now mono.Time) {
 	// No report will cover the rest of the old leg. A host that has lost a link moves before any timeout shows that.
 	next := legState{lastLeg: l.lastLeg}
 	if l.path != nil && (!l.working(now) || l.loss() > fullLoss || why == reasonRoamed || why == reasonRerouted) {
 		l.doubt()
 	} else if l.outstanding() > 0 && l.Doubt(uint64(l.acked)) && next.lastLeg == nil {
-		next.lastLeg = &lastLeg{due: now.Add(l.path.RTT.PTO() + path.ReportInterval + k.delay.allowed()), missing: l.reached - l.count}
+		next.lastLeg = &lastLeg{due: now.Add(l.path.RTT.PTO() + path.ReportInterval + en.delay.allowed()), missing: l.reached - l.count}
 	}
 	if l.doubts || next.lastLeg != nil {
-		k.stir(now)
+		en.stir(now)
 	}
 	if to == nil {
 		l.Retire(drain)
@@ -66,14 +68,14 @@ func (k *driver) migrate(l *lane, to *path.Path, why string, drain time.Duration
 		to.InUse = true
 	}
 	if l.number == 0 {
-		k.moveMTU(to.Route, why == "")
+		en.moveMTU(to.Route, why == "")
 	}
 	if why == "" {
 		return
 	}
-	move := &Move{At: now, Lane: l.number, From: k.describe(from), To: k.describe(to), Reason: why}
-	k.moves = append(k.moves[max(0, len(k.moves)-maxMoves+1):], move)
-	k.host.Log.Debug("lane moved", "peer", k.name, "lane", l.number, "from", move.From, "to", move.To, "reason", why)
+	move := &Move{At: now, Lane: l.number, From: en.describe(from), To: en.describe(to), Reason: why}
+	en.moves = append(en.moves[max(0, len(en.moves)-maxMoves+1):], move)
+	en.host.Log.Debug("lane moved", "peer", en.name, "lane", l.number, "from", move.From, "to", move.To, "reason", why)
 }
 
 // drain returns how long the peer should wait for a leg that is left by choice.
@@ -84,14 +86,43 @@ func (l *lane) drain() time.Duration {
 	return l.path.RTT.PTO() + cleanDrain - path.MaxAckDelay
 }
 
-func (k *driver) describe(p *path.Path) string {
+func (en *env) describe(p *path.Path) string {
 	switch {
 	case p == nil:
 		return "none"
 	case p.Route.Relay != nil:
 		return "relay"
 	case p.Route.Link != 0:
-		return fmt.Sprintf("%s->%s", netip.AddrPortFrom(p.Route.Local, k.host.Ports[p.Route.Port]), p.Route.Addr)
+		return fmt.Sprintf("%s->%s", netip.AddrPortFrom(p.Route.Local, en.host.Ports[p.Route.Port]), p.Route.Addr)
 	}
-	return fmt.Sprintf(":%d->%s", k.host.Ports[p.Route.Port], p.Route.Addr)
+	return fmt.Sprintf(":%d->%s", en.host.Ports[p.Route.Port], p.Route.Addr)
+}
+
+// followPrimary moves the lanes after a peer that has roamed, or has been reached without its relay.
+func (en *env) followPrimary(now mono.Time) {
+	old, primary := en.paths.Primary, en.tunnel.Path()
+	if primary == old {
+		return
+	}
+	en.paths.SetPrimary(primary)
+	for _, l := range slices.Backward(en.lanes) { // the base last, as another lane may be on the new primary path
+		switch {
+		case l.path == nil || l.path.Route == primary && l.number == 0 || primary.Relay != nil && l.number != 0: // the last is for takeChannels
+		case l.path.Route != old && l.path.Route != primary && primary.Relay == nil && (candidates.SamePair(l.path.Route, primary) || !candidates.SamePair(l.path.Route, old)):
+		case l.number == 0:
+			en.migrate(l, en.paths.Get(primary, &l.path.RTT), reasonRoamed, l.path.RTT.PTO(), now)
+		default:
+			en.migrate(l, nil, reasonRoamed, l.path.RTT.PTO(), now)
+		}
+	}
+	en.forgetPaths()
+}
+
+// forgetPaths drops all that is known of the paths that are not in use.
+func (en *env) forgetPaths() {
+	en.paths.Prune()
+	en.manager.Forget()
+	if en.scheduler != nil {
+		en.scheduler.Prune(func(*path.Path) bool { return true })
+	}
 }

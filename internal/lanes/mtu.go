@@ -110,23 +110,23 @@ func (m *pathMTU) next(cheaper, hurry bool) []int {
 
 // moveMTU follows the base to a route's link. A new tunnel takes what is known there. Any other keeps its limit until its next
 // search, as the narrow part may be common to all links.
-func (k *driver) moveMTU(to plane.Path, newTunnel bool) {
-	there := k.record.Link(to).MTU
+func (en *env) moveMTU(to plane.Path, newTunnel bool) {
+	there := en.record.Link(to).MTU
 	if !newTunnel {
-		*there = *k.mtu.MTU
+		*there = *en.mtu.MTU
 	}
-	k.mtu.MTU = there
-	k.fitDevice()
+	en.mtu.MTU = there
+	en.fitDevice()
 }
 
 // fitDevice takes up the MTU of the peer's routes. Longer packets can still come, by a route that was added by hand, and
 // are sliced too: nothing longer is sent than is probed.
-func (k *driver) fitDevice() {
-	k.mtu.device = k.host.MTU(k.tunnel)
-	if k.mtu.full = max(k.mtu.device, k.mtu.Frames); k.mtu.room != 0 {
-		k.mtu.full = min(k.mtu.full, k.mtu.room)
+func (en *env) fitDevice() {
+	en.mtu.device = en.host.MTU(en.tunnel)
+	if en.mtu.full = max(en.mtu.device, en.mtu.Frames); en.mtu.room != 0 {
+		en.mtu.full = min(en.mtu.full, en.mtu.room)
 	}
-	k.tunnel.SetMTU(k.mtu.size())
+	en.tunnel.SetMTU(en.mtu.size())
 }
 
 // narrow returns the width of a path that is narrower than the peer's routes, or else 0.
@@ -137,47 +137,52 @@ func (m *pathMTU) narrow() int {
 	return 0
 }
 
+// mtuSearch sends the probes of a pathMTU, and applies what it finds.
+type mtuSearch struct {
+	*env
+}
+
 // searchMTU begins a search on a path, unless one has only just begun.
-func (k *driver) searchMTU(p *path.Path, now mono.Time) {
-	if k.mtu.on == nil && now.Sub(k.mtu.Searched) > slowInterval/4 {
-		sizes := k.mtu.begin(p, now)
-		if k.baseIsDead(now) { // so that one round can be conclusive
+func (ms *mtuSearch) searchMTU(p *path.Path, now mono.Time) {
+	if ms.mtu.on == nil && now.Sub(ms.mtu.Searched) > slowInterval/4 {
+		sizes := ms.mtu.begin(p, now)
+		if ms.baseIsDead(now) { // so that one round can be conclusive
 			sizes = slices.Repeat(sizes, 2)
 		}
-		if k.host.Budget.Spend(path.Failover, len(sizes), sizes[len(sizes)/2], now) {
-			k.probeSizes(sizes, now)
+		if ms.host.Budget.Spend(path.Failover, len(sizes), sizes[len(sizes)/2], now) {
+			ms.probeSizes(sizes, now)
 		} else { // half a round would give a wrong answer
-			k.mtu.on = nil
+			ms.mtu.on = nil
 		}
 	}
 }
 
 // baseIsDead reports whether a failover waits for the search.
-func (k *driver) baseIsDead(now mono.Time) bool {
-	fault, _ := k.base().Fault()
-	return k.base().State(now) == path.Failed && fault == path.Silent
+func (ms *mtuSearch) baseIsDead(now mono.Time) bool {
+	fault, _ := ms.base().Fault()
+	return ms.base().State(now) == path.Failed && fault == path.Silent
 }
 
 // sizeMTU runs the search.
-func (k *driver) sizeMTU(now mono.Time) {
-	m := &k.mtu
-	if m.Limit != 0 && (k.busy || m.Unconfirmed) && now.Sub(m.Searched) >= raiseInterval {
-		k.searchMTU(k.base(), now)
+func (ms *mtuSearch) sizeMTU(now mono.Time) {
+	m := &ms.mtu
+	if m.Limit != 0 && (ms.busy || m.Unconfirmed) && now.Sub(m.Searched) >= raiseInterval {
+		ms.searchMTU(ms.base(), now)
 	}
 	if before := m.size(); m.on != nil && now >= m.due {
-		dead := k.baseIsDead(now)
-		if k.probeSizes(m.next(k.paths.CostOf(m.on.Route) < k.paths.CostOf(k.base().Route), dead), now); m.size() != before {
-			if k.tunnel.SetMTU(m.size()); before >= m.device && m.size() > before { // only frames gain, and no path has been misjudged
+		dead := ms.baseIsDead(now)
+		if ms.probeSizes(m.next(ms.paths.CostOf(m.on.Route) < ms.paths.CostOf(ms.base().Route), dead), now); m.size() != before {
+			if ms.tunnel.SetMTU(m.size()); before >= m.device && m.size() > before { // only frames gain, and no path has been misjudged
 				return
 			}
-			k.host.Log.Info("path width changed", "peer", k.name, "mtu", m.size())
-			for _, l := range k.lanes {
-				if l.path != nil && l.path.Answered >= k.manager.ProbedSince(l.path) { // a silent path is no better for shorter packets
+			ms.host.Log.Info("path width changed", "peer", ms.name, "mtu", m.size())
+			for _, l := range ms.lanes {
+				if l.path != nil && l.path.Answered >= ms.manager.ProbedSince(l.path) { // a silent path is no better for shorter packets
 					l.path.Reset()
 				}
 			}
 			if !dead {
-				k.forgetPaths()
+				ms.forgetPaths()
 			}
 		}
 	}
@@ -195,12 +200,12 @@ func (m *pathMTU) deadline() mono.Time {
 
 // probeSizes sends a round. The budget is asked for a search's first only: the answers to that pay for the next,
 // which other peers' first rounds would otherwise crowd out for ever.
-func (k *driver) probeSizes(sizes []int, now mono.Time) {
+func (ms *mtuSearch) probeSizes(sizes []int, now mono.Time) {
 	if len(sizes) == 0 {
 		return
 	}
 	for _, size := range sizes {
-		k.probe(k.mtu.on, wire.Probe{}, size, now)
+		ms.probe(ms.mtu.on, wire.Probe{}, size, now)
 	}
-	k.mtu.sent, k.mtu.due = append(k.mtu.sent, sizes...), now.Add(k.mtu.on.RTT.PTO())
+	ms.mtu.sent, ms.mtu.due = append(ms.mtu.sent, sizes...), now.Add(ms.mtu.on.RTT.PTO())
 }

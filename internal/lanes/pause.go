@@ -13,7 +13,7 @@ func (m *Manager) Paused(t *plane.Tunnel, now mono.Time) {
 	if k == nil || len(k.lanes) == 1 || min(t.Paused(), now.Sub(t.Activity().DataHeard)) < idleClose*9/10 {
 		return
 	}
-	k.closeLanes(now)
+	k.opener.closeLanes(now)
 	refusal := k.greeting.own
 	refusal.Lanes = 0 // which has the peer close any that it still has
 	k.greeting.declare(refusal)

@@ -25,104 +25,110 @@ const (
 )
 
 // sessions returns the limit on the NAT sessions of a search.
-func (k *driver) sessions(now mono.Time) candidates.Limit {
+func (en *env) sessions(now mono.Time) candidates.Limit {
 	limit := candidates.Unlimited
-	if !k.manager.Lasting() {
-		limit = k.paths.Brief(k.greeting.wanted(), k.manager.Unanswered(), now)
-	} else if !k.outage(now) {
-		limit = k.paths.Lasting(k.greeting.wanted(), now)
+	if !en.manager.Lasting() {
+		limit = en.paths.Brief(en.greeting.wanted(), en.manager.Unanswered(), now)
+	} else if !en.outage(now) {
+		limit = en.paths.Lasting(en.greeting.wanted(), now)
 	}
-	if k.paths.Peer.NAT != wire.NoNAT && k.paths.Closed() && !k.manager.Unanswered() {
+	if en.paths.Peer.NAT != wire.NoNAT && en.paths.Closed() && !en.manager.Unanswered() {
 		return limit.Token()
 	}
 	return limit
 }
 
 // outage reports whether the base's path is in trouble, and of next to no use.
-func (k *driver) outage(now mono.Time) bool {
-	base := k.base()
+func (en *env) outage(now mono.Time) bool {
+	base := en.base()
 	if !base.MayHaveFailed(now) {
 		return false
 	}
 	fault, _ := base.Fault()
 	// One lost Report takes many echoes with it, so the probes' loss must be borne out by the data's.
-	losing := k.record.Link(base.Route).Loss.Rate() > outageLoss && slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.loss() > outageLoss })
-	return base.Answered < k.manager.ProbedSince(base) || base.State(now) == path.Failed && fault != path.Lossy || losing
+	losing := en.record.Link(base.Route).Loss.Rate() > outageLoss && slices.ContainsFunc(en.lanes, func(l *lane) bool { return l.loss() > outageLoss })
+	return base.Answered < en.manager.ProbedSince(base) || base.State(now) == path.Failed && fault != path.Lossy || losing
+}
+
+// puncher opens paths in this host's NAT or firewall, and has the peer open them in its own.
+type puncher struct {
+	*env
+	senderWatch *senderWatch
 }
 
 // openForSearch has a peer behind a NAT open the paths that the lanes lack, and more the longer the search lasts.
-func (k *driver) openForSearch(now mono.Time) {
-	most := max(2*k.greeting.wanted(), candidates.SearchPaths)
+func (pu *puncher) openForSearch(now mono.Time) {
+	most := max(2*pu.greeting.wanted(), candidates.SearchPaths)
 	switch {
-	case !k.manager.Lasting():
-		k.askToOpen(min(k.paths.Enough(2+k.greeting.wanted()), most), false, now)
-	case k.outage(now):
-		k.askToOpen(min(k.paths.Requested()+candidates.MaxLearnt, maxOutagePaths), true, now)
-	case k.manager.LastFailure != 0 && now.Sub(k.manager.LastFailure) < idleClose && k.manager.Stuck(): // so most paths are dead, and the next fault may take the rest
-		k.askToOpen(min(k.paths.Requested()+most, maxOutagePaths), true, now)
+	case !pu.manager.Lasting():
+		pu.askToOpen(min(pu.paths.Enough(2+pu.greeting.wanted()), most), false, now)
+	case pu.outage(now):
+		pu.askToOpen(min(pu.paths.Requested()+candidates.MaxLearnt, maxOutagePaths), true, now)
+	case pu.manager.LastFailure != 0 && now.Sub(pu.manager.LastFailure) < idleClose && pu.manager.Stuck(): // so most paths are dead, and the next fault may take the rest
+		pu.askToOpen(min(pu.paths.Requested()+most, maxOutagePaths), true, now)
 	default:
-		k.askToOpen(most, false, now)
+		pu.askToOpen(most, false, now)
 	}
 }
 
 // awaitsOpening reports whether a path that the peer opens should be tried before a search's next round.
-func (k *driver) awaitsOpening() bool {
-	return k.manager.Failover().Overdue() || k.demand.heavy && k.manager.Assigning() && k.paths.Closed()
+func (pu *puncher) awaitsOpening() bool {
+	return pu.manager.Failover().Overdue() || pu.demand.heavy && pu.manager.Assigning() && pu.paths.Closed()
 }
 
 // askToOpen asks the peer to hold so many paths open in its NAT or firewall.
-func (k *driver) askToOpen(total int, urgent bool, now mono.Time) {
-	request, own := k.paths.Request(total, k.timeout(), now)
-	if request == nil || !k.host.Budget.Spend(path.Handshake, 1+len(own), 0, now) {
+func (pu *puncher) askToOpen(total int, urgent bool, now mono.Time) {
+	request, own := pu.paths.Request(total, pu.timeout(), now)
+	if request == nil || !pu.host.Budget.Spend(path.Handshake, 1+len(own), 0, now) {
 		return
 	}
-	k.punch(own, now)
-	if k.paths.Repeating() && k.paths.NeedsScan(now) {
-		k.host.ScanNear(k.paths.Primary.Addr, now)
+	pu.punch(own, now)
+	if pu.paths.Repeating() && pu.paths.NeedsScan(now) {
+		pu.host.ScanNear(pu.paths.Primary.Addr, now)
 	}
 	request.Urgent = urgent
 	var msg wire.LaneMessage = request
-	if !k.paths.Peer.Seen.IsValid() { // so it knows no OpenPaths
+	if !pu.paths.Peer.Seen.IsValid() { // so it knows no OpenPaths
 		msg = &wire.Punch{Ports: request.Ports}
 	}
 	copies := 1
-	if k.firstWorking(now) == nil {
+	if pu.firstWorking(now) == nil {
 		copies = punchCopies
 	}
 	for range copies {
-		k.tell(msg, now)
+		pu.tell(msg, now)
 	}
 }
 
 // punch opens some routes in our NAT or firewall, and shows them to the peer.
-func (k *driver) punch(routes []plane.Path, now mono.Time) {
+func (pu *puncher) punch(routes []plane.Path, now mono.Time) {
 	for _, route := range routes {
-		k.send(route, &wire.Probe{Cost: k.paths.OwnCost(route)}, 0, now) // ID 0 is not echoed
+		pu.send(route, &wire.Probe{Cost: pu.paths.OwnCost(route)}, 0, now) // ID 0 is not echoed
 	}
 }
 
 // heardPunch opens the paths from the ports that a Punch names. If it names none, it keeps open the one that it came by.
-func (k *driver) heardPunch(msg *wire.Punch, from plane.Path, now mono.Time) {
+func (pu *puncher) heardPunch(msg *wire.Punch, from plane.Path, now mono.Time) {
 	if len(msg.Ports) == 0 {
-		k.punch([]plane.Path{from}, now)
+		pu.punch([]plane.Path{from}, now)
 	} else {
-		k.openPaths(&wire.OpenPaths{Pool: uint8(min(batchLanes+len(msg.Ports), candidates.MaxLearnt)), Ports: msg.Ports}, now)
+		pu.openPaths(&wire.OpenPaths{Pool: uint8(min(batchLanes+len(msg.Ports), candidates.MaxLearnt)), Ports: msg.Ports}, now)
 	}
 }
 
-func (k *driver) openPaths(msg *wire.OpenPaths, now mono.Time) {
-	if k.paths.NeedsScan(now) {
-		k.host.ScanNear(k.paths.Primary.Addr, now)
+func (pu *puncher) openPaths(msg *wire.OpenPaths, now mono.Time) {
+	if pu.paths.NeedsScan(now) {
+		pu.host.ScanNear(pu.paths.Primary.Addr, now)
 	}
-	if routes := k.paths.Grant(msg, now); k.host.Budget.Spend(path.Handshake, len(routes), 0, now) {
-		k.punch(routes, now)
+	if routes := pu.paths.Grant(msg, now); pu.host.Budget.Spend(path.Handshake, len(routes), 0, now) {
+		pu.punch(routes, now)
 	}
 }
 
 // waysIn returns how many more paths the last wide round of an unanswered search opens, if lanes lead through our NAT.
 // The peer can answer only on a path that it has heard, so one must work in both directions, which takes more tries.
-func (k *driver) waysIn() int {
-	if k.paths.OwnNAT == wire.NoNAT || len(k.lanes) == 1 || !k.manager.Unanswered() || !k.manager.Failover().LastWideRound() {
+func (pu *puncher) waysIn() int {
+	if pu.paths.OwnNAT == wire.NoNAT || len(pu.lanes) == 1 || !pu.manager.Unanswered() || !pu.manager.Failover().LastWideRound() {
 		return 0
 	}
 	return 2 * batchLanes
@@ -131,37 +137,37 @@ func (k *driver) waysIn() int {
 // seekersPaths returns, for a round of n, the paths that the peer's own search has opened in its NAT or firewall, if that keeps ports,
 // and how many others the round is to have. A request would name them, but needs a path that works. A peer that is not searching has
 // opened none, and may be paused. So without a sign that it is, only a few are tried, and only if it is behind a NAT.
-func (k *driver) seekersPaths(n int, now mono.Time) (paths []*path.Path, others int) {
-	switch seeking, round := max(k.failover.listener.Sought, k.manager.Urged), k.manager.Failover().Rounds; {
-	case !k.manager.Unanswered() || k.relayed():
-	case now.Sub(seeking) < giveUp && k.manager.SilentSince(seeking): // a peer that has heard us since has stopped
-		return k.toSearchPorts(0, candidates.MaxSearchPorts), n
-	case round >= unsoughtRound && k.peerIsTranslated():
+func (pu *puncher) seekersPaths(n int, now mono.Time) (paths []*path.Path, others int) {
+	switch seeking, round := max(pu.senderWatch.listener.Sought, pu.manager.Urged), pu.manager.Failover().Rounds; {
+	case !pu.manager.Unanswered() || pu.relayed():
+	case now.Sub(seeking) < giveUp && pu.manager.SilentSince(seeking): // a peer that has heard us since has stopped
+		return pu.toSearchPorts(0, candidates.MaxSearchPorts), n
+	case round >= unsoughtRound && pu.peerIsTranslated():
 		first := (round - unsoughtRound) * unsoughtPorts
-		if now.Sub(k.manager.Failover().Began) >= briefPause { // the rounds are now rare, and too narrow to share
-			return k.toSearchPorts(first, unsoughtPorts), n
+		if now.Sub(pu.manager.Failover().Began) >= briefPause { // the rounds are now rare, and too narrow to share
+			return pu.toSearchPorts(first, unsoughtPorts), n
 		}
-		paths = k.toSearchPorts(first, min(unsoughtPorts, (n+round%2)/2))
+		paths = pu.toSearchPorts(first, min(unsoughtPorts, (n+round%2)/2))
 	}
 	return paths, n - len(paths)
 }
 
 // urged takes a probe by which the peer says that it hears nothing. Its search has opened more of the ports that its Hello
 // names than we have heard from, if its NAT keeps them, and our next round may be over a second away.
-func (k *driver) urged(now mono.Time) {
-	if k.paths.Peer.NAT == wire.KeepsPorts && k.manager.Unanswered() && now.Sub(k.manager.Urged) >= k.pto() {
-		for _, p := range k.toSearchPorts(0, candidates.MaxSearchPorts) {
-			k.manager.Opened(p)
+func (pu *puncher) urged(now mono.Time) {
+	if pu.paths.Peer.NAT == wire.KeepsPorts && pu.manager.Unanswered() && now.Sub(pu.manager.Urged) >= pu.pto() {
+		for _, p := range pu.toSearchPorts(0, candidates.MaxSearchPorts) {
+			pu.manager.Opened(p)
 		}
 	}
-	k.manager.Urged = now
+	pu.manager.Urged = now
 }
 
 // toSearchPorts returns up to n free paths to the ports that the peer's Hello names, in turn from the first given.
-func (k *driver) toSearchPorts(first, n int) (paths []*path.Path) {
-	ports := k.greeting.peer.SearchPorts
+func (pu *puncher) toSearchPorts(first, n int) (paths []*path.Path) {
+	ports := pu.greeting.peer.SearchPorts
 	for i := 0; i < len(ports) && len(paths) < n; i++ {
-		if p := k.paths.Get(k.paths.ToPort(ports[(first+i)%len(ports)]), &k.base().RTT); !p.InUse && !slices.Contains(paths, p) {
+		if p := pu.paths.Get(pu.paths.ToPort(ports[(first+i)%len(ports)]), &pu.base().RTT); !p.InUse && !slices.Contains(paths, p) {
 			paths = append(paths, p)
 		}
 	}
@@ -169,8 +175,8 @@ func (k *driver) toSearchPorts(first, n int) (paths []*path.Path) {
 }
 
 // peerIsTranslated reports whether the peer has a private address, and is reached at another that it does not offer.
-func (k *driver) peerIsTranslated() bool {
-	return !k.paths.Pairs[0].Offered && slices.ContainsFunc(k.host.Remotes(k.tunnel), func(remote netip.AddrPort) bool {
-		return remote.Addr().IsPrivate() && remote.Addr() != k.paths.Primary.Addr.Addr()
+func (pu *puncher) peerIsTranslated() bool {
+	return !pu.paths.Pairs[0].Offered && slices.ContainsFunc(pu.host.Remotes(pu.tunnel), func(remote netip.AddrPort) bool {
+		return remote.Addr().IsPrivate() && remote.Addr() != pu.paths.Primary.Addr.Addr()
 	})
 }

@@ -10,11 +10,11 @@ import (
 // as a flow of its own. So the drivers of the two hops spread its lanes, and fail them over. See journal/relay-lanes.md.
 
 // hop returns the driver of the tunnel that carries a relayed one's frames, or nil.
-func (k *driver) hop() *driver {
-	if !k.relayed() {
+func (ms *mtuSearch) hop() *driver {
+	if !ms.relayed() {
 		return nil
 	}
-	return k.host.drivers[plane.HopOf(k.paths.Primary)]
+	return ms.host.drivers[plane.HopOf(ms.paths.Primary)]
 }
 
 // singleChannel reports whether the tunnel is relayed by a host, or to one, that would put all its lanes on one path.
@@ -49,26 +49,26 @@ func (k *driver) agreeFrames() {
 
 // fitHop keeps a relayed tunnel within what a Nebula relay reads, or else within what its hop is known to carry in whole
 // frames. Longer ones would cross in pieces or fragments, so the tunnel's own probes cannot tell.
-func (k *driver) fitHop() {
+func (ms *mtuSearch) fitHop() {
 	room := 0
-	if hop := k.hop(); hop != nil {
+	if hop := ms.hop(); hop != nil {
 		room = hop.mtu.size() - wire.FrameOverhead
-	} else if k.relayed() {
+	} else if ms.relayed() {
 		room = plane.NebulaRelayedMTU
 	}
-	if room != k.mtu.room {
-		k.mtu.room = room
-		k.fitDevice()
+	if room != ms.mtu.room {
+		ms.mtu.room = room
+		ms.fitDevice()
 	}
 }
 
 // fitFrames has a hop look for a path MTU above its device's, once a frame has filled that. What is in force stays so until the search ends.
-func (k *driver) fitFrames(now mono.Time) {
-	m, longest := &k.mtu, k.tunnel.LongestFrame()
-	if longest < m.device || max(longest, m.device+wire.FrameOverhead) <= m.full || k.relayed() || m.on != nil {
+func (ms *mtuSearch) fitFrames(now mono.Time) {
+	m, longest := &ms.mtu, ms.tunnel.LongestFrame()
+	if longest < m.device || max(longest, m.device+wire.FrameOverhead) <= m.full || ms.relayed() || m.on != nil {
 		return
 	}
 	m.Limit, m.Searched, m.Frames = m.size(), now.Add(-raiseInterval), max(longest, m.device+wire.FrameOverhead)
-	k.fitDevice()
-	k.searchMTU(k.base(), now)
+	ms.fitDevice()
+	ms.searchMTU(ms.base(), now)
 }

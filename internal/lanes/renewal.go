@@ -40,7 +40,7 @@ func (k *driver) resume(l *lane, since, now mono.Time) {
 	if !ok || !history.Works(now) || history.Answered < since {
 		return
 	}
-	if p := k.paths.Get(route, &history.RTT); !p.InUse && !p.Losing() && (l.number == 0 || k.affordable(p, now)) {
+	if p := k.paths.Get(route, &history.RTT); !p.InUse && !p.Losing() && (l.number == 0 || k.pairs.affordable(p, now)) {
 		k.migrate(l, p, "", k.pto(), now)
 	}
 }
@@ -58,14 +58,4 @@ func (k *driver) keepRecord(now mono.Time) {
 	if k.nextTick == mono.Never && k.manager.Tried() == nil && k.scheduler == nil {
 		k.record.Trim(idleClose, now)
 	}
-}
-
-// formerPaths returns up to n that the lanes which have none last had. Which of them share a queue changes only with routing.
-func (k *driver) formerPaths(n int) (paths []*path.Path) {
-	for number := 1; number < len(k.record.Lanes) && len(paths) < n; number++ {
-		if route, ok := k.record.Route(number); ok && (number >= len(k.lanes) || !k.lanes[number].steered()) {
-			paths = append(paths, k.paths.Get(route, &k.base().RTT))
-		}
-	}
-	return paths
 }

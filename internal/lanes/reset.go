@@ -24,6 +24,6 @@ func (m *Manager) HeardReset(t *plane.Tunnel, from plane.Path, now mono.Time) {
 }
 
 // awaitsNewTunnel reports whether a resetPause is under way.
-func (k *driver) awaitsNewTunnel(now mono.Time) bool {
-	return now.Sub(k.failover.reset) < resetPause && k.failover.reset > k.tunnel.Activity().Heard
+func (f *failover) awaitsNewTunnel(now mono.Time) bool {
+	return now.Sub(f.reset) < resetPause && f.reset > f.tunnel.Activity().Heard
 }

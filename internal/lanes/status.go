@@ -130,19 +130,19 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	k.readLoads(now)
 	s := Status{
 		Wanted: max(min(k.host.Count, k.greeting.limit()), len(k.lanes)-1), PathMTU: k.mtu.narrow(), Base: k.laneStatus(k.lanes[0], now),
-		TxLost: k.lost() - k.summary.txBefore, RxLost: k.summary.peer.Lost - k.summary.rxBefore,
-		TxUnconfirmed: k.unconfirmed(), TxLossPeriod: k.summary.txLoss.period(), RxLossPeriod: k.summary.rxLoss.period(),
-		Bottlenecks: k.bottlenecks(now), PeerVersion: k.greeting.peer.Version,
+		TxLost: k.summary.lost() - k.summary.txBefore, RxLost: k.summary.peer.Lost - k.summary.rxBefore,
+		TxUnconfirmed: k.summary.unconfirmed(), TxLossPeriod: k.summary.txLoss.period(), RxLossPeriod: k.summary.rxLoss.period(),
+		Bottlenecks: k.summary.bottlenecks(now), PeerVersion: k.greeting.peer.Version,
 	}
 	s.TxLoss, s.TxLossLight = k.summary.txLoss.steady(t.Activity().TxPackets, now)
-	s.RxLoss, s.RxLossLight = k.summary.rxLoss.steady(k.peerSent(), now)
+	s.RxLoss, s.RxLossLight = k.summary.rxLoss.steady(k.summary.peerSent(), now)
 	if k.summary.fresh(now) {
 		s.PeerCondition, s.RxBottlenecks = k.summary.peer.Condition, int(k.summary.peer.Bottlenecks)
 	}
 	for _, move := range k.moves {
 		s.Moves = append(s.Moves, *move)
 	}
-	s.RTT, s.Pairs = s.Base.RTT, k.pairStatus(now)
+	s.RTT, s.Pairs = s.Base.RTT, k.pairs.pairStatus(now)
 	for _, l := range k.lanes[1:] {
 		s.Lanes = append(s.Lanes, k.laneStatus(l, now))
 	}

@@ -13,6 +13,8 @@ import (
 
 // summary is the exchange in which each host tells the other how its own direction is doing, for status and metrics.
 type summary struct {
+	*env
+
 	// told is when we last sent one, and repeats how many more should follow, as the last may be lost.
 	told     mono.Time
 	toldLost uint64
@@ -110,36 +112,36 @@ func (h *lossHistory) median() float64 {
 }
 
 // lost returns how many of our datagrams have not reached the peer.
-func (k *driver) lost() uint64 {
-	lost := k.summary.closedLost
-	for _, l := range k.lanes {
+func (s *summary) lost() uint64 {
+	lost := s.closedLost
+	for _, l := range s.lanes {
 		lost += l.lost
 	}
 	return lost
 }
 
 // closeAccount keeps the totals of a lane that has ended.
-func (k *driver) closeAccount(l *lane) {
+func (s *summary) closeAccount(l *lane) {
 	unconfirmed := l.unconfirmed(0)
-	k.summary.closedLost += l.lost
-	k.summary.closedUnconfirmed += unconfirmed
-	k.host.stats.TxUnconfirmed += unconfirmed
+	s.closedLost += l.lost
+	s.closedUnconfirmed += unconfirmed
+	s.host.stats.TxUnconfirmed += unconfirmed
 }
 
 // unconfirmed returns how many of our datagrams are no longer awaited, though the peer has not said what became of them.
-func (k *driver) unconfirmed() uint64 {
-	n := k.summary.closedUnconfirmed
-	for _, l := range k.lanes {
+func (s *summary) unconfirmed() uint64 {
+	n := s.closedUnconfirmed
+	for _, l := range s.lanes {
 		n += l.unconfirmed(l.outstanding())
 	}
 	return n
 }
 
 // summarise sends a Summary now and then, while there are heavy flows or new losses.
-func (k *driver) summarise(now mono.Time) mono.Time {
-	s, lost := &k.summary, k.lost()
-	if lost != s.toldLost || k.demand.heavy || k.busy && s.fresh(now) && slices.ContainsFunc(s.peer.Lanes, func(l wire.LaneSummary) bool { return l.Flows > 0 }) {
-		k.host.stats.TxLost += lost - s.toldLost
+func (s *summary) summarise(now mono.Time) mono.Time {
+	lost := s.lost()
+	if lost != s.toldLost || s.demand.heavy || s.busy && s.fresh(now) && slices.ContainsFunc(s.peer.Lanes, func(l wire.LaneSummary) bool { return l.Flows > 0 }) {
+		s.host.stats.TxLost += lost - s.toldLost
 		s.toldLost, s.repeats = lost, 2
 	}
 	if s.repeats == 0 {
@@ -149,50 +151,49 @@ func (k *driver) summarise(now mono.Time) mono.Time {
 		return due
 	}
 	s.told, s.repeats = now, s.repeats-1
-	s.txLoss.add(k.tunnel.Activity().TxPackets, lost, now)
-	msg := wire.Summary{Condition: k.host.Condition(), Bottlenecks: uint8(k.bottlenecks(now)), Lost: lost}
-	for _, l := range k.lanes {
+	s.txLoss.add(s.tunnel.Activity().TxPackets, lost, now)
+	msg := wire.Summary{Condition: s.host.Condition(), Bottlenecks: uint8(s.bottlenecks(now)), Lost: lost}
+	for _, l := range s.lanes {
 		msg.Lanes = append(msg.Lanes, wire.LaneSummary{
 			Full: l.isQueued(now), Flows: uint8(min(l.load.Bulk+l.load.Chatty, 0x7f)), Loss: uint16(l.loss() * wire.LossScale), Lost: uint32(l.lost),
 		})
 	}
-	k.tell(&msg, now)
+	s.tell(&msg, now)
 	if s.txLoss.median() > path.FairLoss { // or a run of lost ones would pass for the end of the loss
-		k.tell(&msg, now)
+		s.tell(&msg, now)
 	}
 	return now.Add(slowInterval)
 }
 
-func (k *driver) heardSummary(msg *wire.Summary, now mono.Time) {
-	s := &k.summary
+func (s *summary) heardSummary(msg *wire.Summary, now mono.Time) {
 	if msg.Lost < s.peer.Lost {
 		return
 	}
-	k.host.stats.RxLost += min(msg.Lost-s.peer.Lost, math.MaxUint32) // or one peer could wrap the host's counter
+	s.host.stats.RxLost += min(msg.Lost-s.peer.Lost, math.MaxUint32) // or one peer could wrap the host's counter
 	for i, l := range msg.Lanes {
 		if l.Flows > 0 && (!s.fresh(now) || i >= len(s.peer.Lanes) || l.Flows > s.peer.Lanes[i].Flows) {
 			s.peerJoined = now
 		}
 	}
 	s.peer, s.heard = *msg, now
-	s.rxLoss.add(k.peerSent(), msg.Lost, now)
+	s.rxLoss.add(s.peerSent(), msg.Lost, now)
 }
 
 // peerSent returns how many datagrams the peer is known to have sent.
-func (k *driver) peerSent() uint64 { return k.tunnel.Activity().RxPackets + k.summary.peer.Lost }
+func (s *summary) peerSent() uint64 { return s.tunnel.Activity().RxPackets + s.peer.Lost }
 
 // lastingShare is the least part of their time that transfers which fill their paths spend behind a queue.
 // CUBIC over 40 ms with a buffer of 20 ms does so for a third, and bursts on nearly idle paths for an eighth.
 const lastingShare = 0.25
 
 // bottlenecks returns how many separate, lasting queues the transfers wait in.
-func (k *driver) bottlenecks(now mono.Time) int {
-	if k.scheduler == nil {
+func (s *summary) bottlenecks(now mono.Time) int {
+	if s.scheduler == nil {
 		return 0
 	}
 	var paths []*path.Path
 	var busy, queued float64
-	for _, l := range k.lanes {
+	for _, l := range s.lanes {
 		if l.path == nil || l.load.Bulk == 0 {
 			continue
 		}
@@ -202,7 +203,7 @@ func (k *driver) bottlenecks(now mono.Time) int {
 		}
 	}
 	// Chance gives several paths a brief queue each, but does not put them all in one.
-	if n := k.scheduler.Bottlenecks(paths); n == 1 || queued >= lastingShare*busy {
+	if n := s.scheduler.Bottlenecks(paths); n == 1 || queued >= lastingShare*busy {
 		return n
 	}
 	return 0

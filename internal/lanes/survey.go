@@ -8,9 +8,14 @@ import (
 	"laneway/internal/wire"
 )
 
-// survey is when a driver has last consulted its scheduler.
+// survey runs the scheduler.
 type survey struct {
-	// news says that echoes have come since.
+	*env
+	pairs   *pairChooser
+	prover  *prover
+	puncher *puncher
+
+	// news says that echoes have come since it last planned.
 	news    bool
 	planned mono.Time
 	gaveWay mono.Time
@@ -23,86 +28,86 @@ type survey struct {
 }
 
 // optimise sends the scheduler's trains and carries out its plans, while there are heavy flows. It returns when it is next due.
-func (k *driver) optimise(now mono.Time) mono.Time {
-	if k.greeting.own.Want == 0 {
-		k.scheduler = nil
+func (sv *survey) optimise(now mono.Time) mono.Time {
+	if sv.greeting.own.Want == 0 {
+		sv.scheduler = nil
 		return mono.Never
 	}
 	// Several flows that begin together are taken for transfers, so that trains meet their first bursts.
-	rushed := k.tunnel.Placer().Rushed(now)
-	if !k.demand.heavy && !rushed || !k.tunnel.Primary() {
+	rushed := sv.tunnel.Placer().Rushed(now)
+	if !sv.demand.heavy && !rushed || !sv.tunnel.Primary() {
 		return mono.Never
 	}
-	if k.scheduler == nil {
-		k.scheduler = schedule.New(&k.host.sites, k.host.Rand, k.base().RTT.Min, k.tunnel.Activity().TxBytes, now)
+	if sv.scheduler == nil {
+		sv.scheduler = schedule.New(&sv.host.sites, sv.host.Rand, sv.base().RTT.Min, sv.tunnel.Activity().TxBytes, now)
 	}
-	s, lanes, numbers := k.scheduler, k.scheduled(now), k.numbers()
-	flows := k.demand.transfers
-	if k.demand.spread || k.demand.striping.wanted || rushed {
-		flows = max(flows, k.greeting.wanted())
+	s, lanes, numbers := sv.scheduler, sv.scheduled(now), sv.numbers()
+	flows := sv.demand.transfers
+	if sv.demand.spread || sv.demand.striping.wanted || rushed {
+		flows = max(flows, sv.greeting.wanted())
 	}
-	if k.survey.news && now >= k.survey.planned.Add(path.Granularity) || now >= s.Deadline() {
-		k.survey.news, k.survey.planned = false, now
-		k.follow(s.Rebalance(lanes, k.mtu.size(), k.manager.LastFailure, now), numbers, now)
-		for i, penalty := range s.Penalties(k.scheduled(now), now) {
-			k.lanes[numbers[i]].penalty = penalty
+	if sv.news && now >= sv.planned.Add(path.Granularity) || now >= s.Deadline() {
+		sv.news, sv.planned = false, now
+		sv.follow(s.Rebalance(lanes, sv.mtu.size(), sv.manager.LastFailure, now), numbers, now)
+		for i, penalty := range s.Penalties(sv.scheduled(now), now) {
+			sv.lanes[numbers[i]].penalty = penalty
 		}
-		k.giveWay(now)
+		sv.giveWay(now)
 	}
-	if now.Sub(k.survey.trained) < trainDelays*k.delay.needed() {
+	if now.Sub(sv.trained) < trainDelays*sv.delay.needed() {
 		return mono.Never // the ticks go on
 	}
 	for _, p := range s.Probation(now) {
-		if k.host.Budget.Spend(path.Handshake, 1, 0, now) {
-			k.probe(p, wire.Probe{}, 0, now)
+		if sv.host.Budget.Spend(path.Handshake, 1, 0, now) {
+			sv.probe(p, wire.Probe{}, 0, now)
 		}
 	}
-	sent := k.tunnel.Activity().TxBytes
+	sent := sv.tunnel.Activity().TxBytes
 	if why, due := s.TrainDue(sent, now); due {
-		k.train(flows, why, now)
+		sv.train(flows, why, now)
 	}
 	next := s.NextTrain()
 	if next <= now { // it waits for data
-		if next = mono.Never; s.Eager(now) && sent == k.survey.sent {
-			k.tunnel.Sleep()
+		if next = mono.Never; s.Eager(now) && sent == sv.sent {
+			sv.tunnel.Sleep()
 		} else if s.Eager(now) {
 			next = now.Add(path.Granularity / 2)
 		}
 	}
-	k.survey.sent = sent
-	if k.survey.news {
-		next = min(next, k.survey.planned.Add(path.Granularity))
+	sv.sent = sent
+	if sv.news {
+		next = min(next, sv.planned.Add(path.Granularity))
 	}
 	return min(next, max(s.Deadline(), now.Add(path.Granularity)))
 }
 
-func (k *driver) train(flows int, why path.Priority, now mono.Time) {
-	s := k.scheduler
+func (sv *survey) train(flows int, why path.Priority, now mono.Time) {
+	s := sv.scheduler
 	// A path that has never answered is closed to us, where one that fails now and then must be remembered.
 	s.Prune(func(p *path.Path) bool { return p.Answered == 0 && p.State(now) == path.Failed })
-	for _, l := range k.lanes {
+	for _, l := range sv.lanes {
 		if l.path != nil {
 			s.Add(l.path)
 		}
 	}
 	// The lanes' own paths can fill the set of candidates, and their proofs spend the budget. A link that has come back must be probed all the same.
-	pairs, wanted := k.openPairs(now), s.Wanted(flows, now)
-	if k.survey.redrawn {
+	pairs, wanted := sv.pairs.openPairs(now), s.Wanted(flows, now)
+	if sv.pairs.redrawn {
 		wanted, why = max(wanted, min(candidates.PairTrials*len(pairs), schedule.MinPaths)), path.Handshake
 	}
-	if !k.demand.spread { // flows that have only begun together are worth no NAT sessions yet
-		flows = k.demand.transfers
+	if !sv.demand.spread { // flows that have only begun together are worth no NAT sessions yet
+		flows = sv.demand.transfers
 	}
-	if k.paths.Closed() {
-		k.askToOpen(candidates.ForSpeed(flows, s.Width()), false, now)
+	if sv.paths.Closed() {
+		sv.puncher.askToOpen(candidates.ForSpeed(flows, s.Width()), false, now)
 	}
-	for _, p := range k.paths.Spares(pairs, wanted, flows, &k.base().RTT, now, func(p *path.Path) bool { return !s.Has(p) && !p.MayHaveFailed(now) }) {
+	for _, p := range sv.paths.Spares(pairs, wanted, flows, &sv.base().RTT, now, func(p *path.Path) bool { return !s.Has(p) && !p.MayHaveFailed(now) }) {
 		s.Add(p)
 	}
-	if k.host.Budget.Spend(why, s.TrainLength(), 0, now) {
-		k.survey.redrawn, k.survey.trained = false, now
+	if sv.host.Budget.Spend(why, s.TrainLength(), 0, now) {
+		sv.pairs.redrawn, sv.trained = false, now
 		for _, p := range s.Train() {
-			k.probe(p, wire.Probe{}, 0, now)
+			sv.probe(p, wire.Probe{}, 0, now)
 		}
 	}
 }
@@ -111,21 +116,21 @@ func (k *driver) train(flows int, why path.Priority, now mono.Time) {
 const stallLoss = 10 * path.ReportInterval
 
 // scheduled describes the lanes that have paths, and numbers returns their numbers.
-func (k *driver) scheduled(now mono.Time) (lanes []schedule.Lane) {
-	for _, l := range k.lanes {
+func (sv *survey) scheduled(now mono.Time) (lanes []schedule.Lane) {
+	for _, l := range sv.lanes {
 		if l.path == nil {
 			continue
 		}
 		flows := l.load.Weight
-		if l.number != 0 && (k.demand.light[l.number] || k.demand.striping.wanted) {
+		if l.number != 0 && (sv.demand.light[l.number] || sv.demand.striping.wanted) {
 			flows = max(flows, 1)
 		}
 		described := l.scheduled(flows, now)
-		if l.droppedAt.Sub(k.manager.Held).Abs() < stallLoss { // the peer's socket overflowed while it was stalled, and more lanes would not help
+		if l.droppedAt.Sub(sv.manager.Held).Abs() < stallLoss { // the peer's socket overflowed while it was stalled, and more lanes would not help
 			described.Dropped = 0
 		}
 		lanes = append(lanes, described)
-		lanes[len(lanes)-1].Striped = k.demand.striping.wanted && (l.load.Bulk == 0 || k.demand.striping.active)
+		lanes[len(lanes)-1].Striped = sv.demand.striping.wanted && (l.load.Bulk == 0 || sv.demand.striping.active)
 	}
 	return lanes
 }
@@ -159,8 +164,8 @@ func (l *lane) scheduled(flows float64, now mono.Time) schedule.Lane {
 	return s
 }
 
-func (k *driver) numbers() (numbers []int) {
-	for _, l := range k.lanes {
+func (sv *survey) numbers() (numbers []int) {
+	for _, l := range sv.lanes {
 		if l.path != nil {
 			numbers = append(numbers, l.number)
 		}
@@ -168,32 +173,32 @@ func (k *driver) numbers() (numbers []int) {
 	return numbers
 }
 
-func (k *driver) follow(plan schedule.Plan, numbers []int, now mono.Time) {
-	if k.relayed() { // so its hops choose the paths
+func (sv *survey) follow(plan schedule.Plan, numbers []int, now mono.Time) {
+	if sv.relayed() { // so its hops choose the paths
 		plan = schedule.Plan{Grow: plan.Grow}
 	}
 	for _, move := range plan.Moves {
-		l := k.lanes[numbers[move.Lane]]
-		k.migrate(l, move.To, string(move.Reason), l.drain(), now)
-		k.host.stats.Searches++
+		l := sv.lanes[numbers[move.Lane]]
+		sv.migrate(l, move.To, string(move.Reason), l.drain(), now)
+		sv.host.stats.Searches++
 	}
 	for _, move := range plan.Moves {
 		move.To.InUse = true // two lanes may have changed places
 	}
 	for _, i := range plan.Relieved {
-		k.lanes[numbers[i]].Relieve()
+		sv.lanes[numbers[i]].Relieve()
 	}
 	for _, p := range plan.Validate {
-		k.prove(p, path.Trial, now)
+		sv.prover.prove(p, path.Trial, now)
 	}
-	if b := plan.Burst; b.Path != nil && k.host.Budget.Spend(path.Trial, b.Length, k.mtu.size(), now) {
+	if b := plan.Burst; b.Path != nil && sv.host.Budget.Spend(path.Trial, b.Length, sv.mtu.size(), now) {
 		for range b.Length {
-			k.probe(b.Path, wire.Probe{}, k.mtu.size(), now)
+			sv.probe(b.Path, wire.Probe{}, sv.mtu.size(), now)
 		}
-		k.scheduler.Sent(b, now)
+		sv.scheduler.Sent(b, now)
 	}
-	if open := len(k.lanes) - 1; plan.Grow && open == k.greeting.wanted() {
-		k.demand.extra = max(k.demand.extra, max(k.demand.transfers, k.demand.striping.lanesWanted(now))-k.host.Count)
+	if open := len(sv.lanes) - 1; plan.Grow && open == sv.greeting.wanted() {
+		sv.demand.extra = max(sv.demand.extra, max(sv.demand.transfers, sv.demand.striping.lanesWanted(now))-sv.host.Count)
 	}
 }
 
@@ -202,17 +207,17 @@ func (k *driver) follow(plan schedule.Plan, numbers []int, now mono.Time) {
 // With every path full, that cut the 90th percentile of small calls beside CUBIC transfers from 19 ms to 3.5. It is off by default because it
 // drops users' packets on purpose, BBR ignores it, and it yields the path to other hosts' transfers. Turn on lanes.give_way
 // where calls matter more than a few percent of bulk, on paths that are the host's alone. See journal/giving-way.md.
-func (k *driver) giveWay(now mono.Time) {
-	base := k.lanes[0]
+func (sv *survey) giveWay(now mono.Time) {
+	base := sv.lanes[0]
 	queue := base.path.Delay.Latest - base.path.Delay.Base()
 	// Behind a queue shorter than the empty round trip, the path would run dry.
-	if !k.host.GiveWay || base.txRate == 0 || queue < max(path.Granularity, base.path.RTT.Min) || now.Sub(k.survey.gaveWay) < k.pto() {
+	if !sv.host.GiveWay || base.txRate == 0 || queue < max(path.Granularity, base.path.RTT.Min) || now.Sub(sv.gaveWay) < sv.pto() {
 		return
 	}
-	for _, l := range k.lanes[1:] {
-		if l.load.Bulk > 0 && l.path != nil && k.scheduler.Shares(base.path, l.path) {
+	for _, l := range sv.lanes[1:] {
+		if l.load.Bulk > 0 && l.path != nil && sv.scheduler.Shares(base.path, l.path) {
 			l.Shed(now.Add(path.ReportInterval))
-			k.survey.gaveWay = now
+			sv.gaveWay = now
 			return
 		}
 	}
