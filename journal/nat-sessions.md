@@ -37,6 +37,9 @@ Real daemons on a quiet 32-core EPYC, alternating with da8302b, with the cases s
 
 By itself, with windows off, this change gave `nat-download` 97.6% and `nat-gateway` 79%, in one run each on three shared cores. So the first gain is this one's, and the second probably the windows'.
 
+The script that first showed the slow start wants 70% of the paths. It was run only on an overloaded machine, and failed there with 41 to 59%. So did its control, with every port forwarded: 52 and 53%, and 44 and 49% with da8302b.
+With da8302b at either end, lanes form, but downloads still start slowly: 24 and 27% over 5 s, against 56%, in one run each on that machine.
+
 ## Where the budget and the 3 s pull apart
 
 **Light traffic** takes one session to its peer. The other four go to the lighthouse: its tunnel, and three spares by which it can tell an idle host that its path is dead.
