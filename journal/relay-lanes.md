@@ -19,3 +19,63 @@ Only the last was built.
 - **No replay window spans two paths.** A hop's move of a channel is a flow's move, with its marker and guard. So the ends' leg sees one path, in order.
 - **Each hop is searched once**, by the two hosts that can see it, for all the pairs that share it, and within one budget of NAT sessions.
 - **Striping needs nothing new**, as the ends' lanes are ordinary ones.
+
+Lane *n* of a relayed tunnel takes channel *n* of its relay entry. A frame is lane data, so reports cover it. `lanes/frames.go` and `frame_width.go`, 288 lines, are deleted.
+A hop to a Nebula is watched as any Nebula's tunnel is. A hop to da8302b is left to that host's own frame probes.
+
+## Order
+
+- Frames pass a guard of their own. What they hold may need any receiver's lock, so they are gathered under their own receiver's, and passed on after it by ticket.
+- The guard matters most toward a Nebula, which delivers whatever comes.
+- A hop changes from Nebula's form of frame when it hears a Hello, and no counter orders the two forms. Toward a Nebula, the relay drops stragglers of the old form.
+
+## Length
+
+A frame adds 40 bytes. The ends keep within what their own hop carries whole, and a hop searches above its device's MTU once a frame has filled that.
+A longer frame crosses in equal pieces, so nothing is fragmented. The ends cannot see a narrower far hop, which then sends two datagrams for each.
+
+## What a hop must be told
+
+A hop sees a chunk's type in the framed header, which is not encrypted.
+
+- **Such a channel is heavy at once.** A striped transfer begins with little on each channel. They stayed on the hop's base, the sender saw one queue, and TCP left slow start.
+  Under 5.5 paths of 8 were filled after 5 s in 4 seeds of 40, and now in 2 of 120. It changed nothing for eight connections.
+- **Its lane is not moved for background loss, nor exchanged.** Both rules assume that TCP meets the loss, and that the lane's round trip is all of TCP's.
+  Moves in 6 s at 0.1% loss fell from 18 on each hop to 11, and goodput did not change. Direct lanes make 6.
+
+## The cipher
+
+`relay`, in Gbit for each CPU-second, three seeds on three busy cores. Releases for amd64 are built with `ipsecmb`.
+
+| Frames | Go's GCM | `ipsecmb` |
+|---|---|---|
+| da8302b | 6.0, 6.2, 6.4 | |
+| Encrypted, as other lane data is. The cipher was half of the relay's profile | 4.6, 4.7, 5.0 | 6.7, 6.8, 7.0 |
+| **Authenticated whole, as Nebula's are** | 5.2, 5.4, 5.9 | 7.1, 7.8, 9.9 |
+| Only the headers authenticated | 7.4, 7.9, 9.1 | |
+
+The last is fastest, but anyone who sees a frame could race a damaged copy, which would use up its sequence number. The losers are in `experiments/relay-lanes`.
+Not tried: sealing a run of frames in one call, which the profile puts at 10%, and forwarding in place, at 5%.
+
+## The choice of relay
+
+A handshake goes by all relays, and takes the first to answer. A busy pair of Laneways then races tests through them every 30 s. Another must win three times running, by 5 ms and an eighth of the round trip.
+Choosing by each host's own round trip to its relays needs no race, but sees only one hop. A relay's load counts only as the delay that it adds.
+
+A pair leaves a relay when its hop has no working path, which takes 0.9 to 1.2 s in simulation. With 30 relayed peers the first version took 3.9 s.
+
+## Wrong guesses
+
+- Relayed transfers seemed to fill 6.1 to 6.6 long paths where direct ones filled 7.6. I blamed the hops' late lanes, and then their moves. In fact eight first windows overflowed the scene's 20 ms queue,
+  and with 40 more bytes each, two connections lost a packet in slow start and not one. With 30 ms, relayed goodput is 98% of direct, and 93% with 0.2% loss.
+- On short paths a relay loses about 7% that no design can recover. Its link carries the other direction's acknowledgements, each in a frame, in the queues that the data fills.
+
+## What is left
+
+- **A slower second hop can hold a long queue.** The relay's daemon keeps none, and the sender offers within 2% of what the hop carries. But behind a buffer of 500 ms, eight legs on two paths took each other for rivals, and kept 200 to 500 ms there. Direct lanes did the same, at 885ac1c.
+- **`relay-pings` is 1.3 to 1.7, down from 12.** A capture shows that a ping itself now costs none. The rest comes with no pings too: six punches every 5.5 s for the two hosts' standby paths, and their reports to the lighthouse.
+  At 60 ms a reply comes too late to stand for a report, and a ping costs 2.4 in simulation.
+- With seven paths of eight dead and two random-port NATs, 1 seed of 30 stalls for over 3 s.
+- A relay of da8302b can stall such a pair for as long as seven paths are dead, as it does with its own kind at the ends.
+- A pair with a Nebula at either end is one flow on each hop. ECN and DSCP do not cross a relay.
+- `laneway status RELAY` shows the hop's lanes and rates, but its verdict counts only this host's own flows, and says that no transfer is running.
