@@ -230,8 +230,9 @@ func (ts *tails) sweep(now mono.Time) {
 
 // Resend sends on path the tails that the current leg may have lost: those from a sequence number on.
 func (l *Lane) Resend(path Path, from uint64, now mono.Time) {
-	leg := l.tx.Load()
-	l.resend(path, now, func(k *tail) bool { return k.follows(leg, from) })
+	if leg := l.tx.Load(); leg != nil { // or the lane has never had a path
+		l.resend(path, now, func(k *tail) bool { return k.follows(leg, from) })
+	}
 }
 
 // Doubt marks those same tails for RepeatTail, and reports whether there are any.

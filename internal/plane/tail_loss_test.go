@@ -383,3 +383,13 @@ func TestResendCannotPassADatagramThatIsStillBeingSent(t *testing.T) {
 		t.Error("the tail was not kept")
 	}
 }
+
+func TestLaneThatNeverHadAPathResendsNothing(t *testing.T) {
+	w, p := newPair(t, true)
+	l := must(p.ab.OpenLane(plane.LaneSpec{Number: 1, LocalIndex: 77, RemoteIndex: 78}))
+	p.a.read(offloadtest.Plain(tcp(portOf(p.a.v4, 1), portOf(p.b.v4, openPort), 1, noise(100))))
+	w.take()
+	if l.Resend(p.b.via(1), 0, w.now); len(w.take()) != 0 {
+		t.Error("it resent the base's tail")
+	}
+}
