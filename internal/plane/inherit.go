@@ -64,6 +64,7 @@ func (p *Plane) Save(now mono.Time) *Saver {
 }
 
 func (sv *Saver) saveFlows(o *Outbound, q *Ingress, queue uint8, now mono.Time) {
+	o.endStreams(q, now)
 	for id, f := range q.flows {
 		if f.leg != nil && now.Sub(f.seen) < arrived {
 			o.catchUp(f, &id, now)
@@ -88,14 +89,25 @@ func (t *fragments) save(saved []handover.Fragmented, queue uint8) []handover.Fr
 	return saved
 }
 
+// endStreams ends those of q's recent flows, oldest first, so that a simulation can be repeated.
+func (o *Outbound) endStreams(q *Ingress, now mono.Time) {
+	var flows []*flow
+	for _, f := range q.flows {
+		if f.stream != nil && now.Sub(f.seen) < arrived && !f.tunnel.removed.Load() {
+			flows = append(flows, f)
+		}
+	}
+	slices.SortFunc(flows, func(a, b *flow) int { return cmp.Compare(a.generation, b.generation) })
+	for _, f := range flows {
+		o.endStream(f, now)
+	}
+}
+
 // catchUp makes now the move that a flow's next packet would. Only a lane's last leg is handed over, so a successor could send no marker on another.
 func (o *Outbound) catchUp(f *flow, id *packet.Flow, now mono.Time) {
 	t, l := f.tunnel, f.leg.lane
 	if f.leg == t.nebulaTx || t.removed.Load() {
 		return
-	}
-	if f.stream != nil {
-		o.endStream(f, now)
 	}
 	if l.endClasses(); f.leg == t.legOf(l.number) {
 		return
