@@ -1,5 +1,7 @@
 # Calls beside full paths
 
+**Giving way has been [replaced by windows](cost-of-streams.md#what-streams-replace).**
+
 ## The problem
 
 With 8 transfers on 8 paths the base has no free path, so a call waits out some transfer's queue. CUBIC fills that to the brim, 5 ms in `rpc-full`. The p99 was 0.69 of the

@@ -1,5 +1,7 @@
 # Pacing slow start on long paths
 
+**This pacer has been [replaced by windows](cost-of-streams.md#what-streams-replace).**
+
 This follows [the miss on long paths](shared-bottlenecks.md#the-miss-on-long-paths). Figures are from the lab, with CUBIC, on 8-core VMs, in Gbit/s.
 One trial of `wan40` varies by 0.13, so they are means of 8 to 24. The ideal is 1.43 on `wan40`, and 0.93 on `wan80`.
 

@@ -3,7 +3,7 @@
 Laneway found paths well, and left each to the inner TCP. Eight CUBIC transfers got 16% of eight paths at 40 ms and 0.1% loss. A prototype with a window for each lane, and repair
 in the tunnel, got 93 to 96%. This entry is about what carries the window. The controller (`window-controller.md`) and [an independent check](windows-check.md) have their own.
 
-**It is built, and off by default** (`lanes.windows`). [What is left](#what-is-left) says why. Unless said otherwise, figures come from 4 to 12 cores of a machine with a load of 50 to 300.
+**It is on by default**, since [its cost](cost-of-streams.md) and [a slow failover](slower-failover.md) were dealt with. Those entries replace the rules for when a stream begins and ends that are given here. Unless said otherwise, figures come from 4 to 12 cores of a machine with a load of 50 to 300.
 Two runs of one binary differed by 13% there.
 
 ## The unit of repair
@@ -68,7 +68,7 @@ So on a full path no tuning of the code gets within 5% of plain.
 | An acknowledgement every 2 ms, not about every 0.5 | None: 2.94 (2.89 to 3.31) against 3.08 (2.95 to 3.51) on `main` |
 | The short queue above | 3.15 (3.05, 3.26) against 2.85 (2.76, 2.93), for a point of capacity. Plain had 3.70 |
 
-## So streams are used only where they gain
+## So streams were first used only where they gain
 
 The first rule, *plain first*, began them if every path's round trip was 3 ms or more, or once losses with no standing queue had gone on for 0.2 s, and never beside 128 other transfers.
 
@@ -81,7 +81,7 @@ The first rule, *plain first*, began them if every path's round trip was 3 ms or
 | `busy/100/shaped` | 1.03, 1.08 | 0.92, 0.96 |
 
 Its price was a slow start on a short lossy path, since TCP had met losses before its stream began: `main-loss` [fell to 38 to 58%](windows-timed.md). It is in `experiments/repair`.
-The rule that is kept in `lanes/streams.go`, *streams first*, begins with streams, and ends them after 0.4 s unless it has found such losses.
+The second rule, *streams first*, begins with streams, and ends them after 0.4 s unless it has found such losses.
 
 | Four seeds of 4 s, in turn | Plain first | Streams first |
 |---|---|---|
@@ -114,19 +114,7 @@ The likely cause is that a peer's 256 MiB was full, as the legs were not backlog
 
 ## What is left
 
-Before it is on by default:
-
-1. **Failover to a much slower path.** Since a stream is bounded by the age of its oldest packet, four runs stalled TCP for 2.6, 1.6, 1.3 and 2.1 s. With streams off it is 1.0 s at most.
-   The independent check saw 12.3 s in one run of 11 before that, so four prove little. Its seed that stalled a relayed pair for 4 s has passed once since.
-2. **CPU.** The rule takes `main` for lossy in half its runs. A busy server paid 12% under plain first, with streams to 26 or 27 of 100 shaped clients, and was not measured under streams first.
-3. **Policers and `main-wan`** gain little.
-4. **`TestOrderOfWholeAndFragmentedDatagrams`**, without `CAP_BPF`, once had 4 UDP datagrams out of order, at a load of over 300. Neither daemon dropped any, and UDP is never a stream. In 20 more runs, half of them with streams, none was out of order, and one with streams lost 1,411. The cause is not known.
-5. **`TestSlowFlowsLeaveALossyPathAndStayOffIt`** fails 1 seed in 16, and none with streams off: a slow flow is back on the lossy path after 3.7 s. It also knows flows by their datagrams' length, so it must leave out chunks and acknowledgements.
-6. **Two tests expect what streams remove.** `TestVerdictOnLightLossOverALongPath` wants loss named as the limit, where TCP's buffers now are. `TestTransfersGiveWayOnlyIfAsked` wants slow calls without `give_way`, and they take 5 ms.
-
-After that:
-
-- An upgrade hands over no window, so the sender starts slowly again, and first sends its queue in one burst.
-- A flow's first 24 KiB, and the marker before its stream, are not repaired. BBR still takes its least round trip from the base.
-- Streams bypass early pacing and tails. Those and `give_way` were not measured again, as plain flows still use them.
-- The pace toward Nebula is unchanged.
+- **CPU.** Full, clean paths [get 14 to 17% less for each CPU-second](cost-of-streams.md).
+- **`TestOrderOfWholeAndFragmentedDatagrams`**, without `CAP_BPF`, once had 4 UDP datagrams out of order, at a load of over 300. Neither daemon dropped any, and UDP is never a stream. In 20 more runs, half of them with streams, none was out of order, and one with streams lost 1,411. The cause is not known.
+- A flow's first 24 KiB, and the flight at a sender's upgrade, are not repaired.
+- The metrics sum windows and repairs over all lanes, to bound their series. `status PEER` and `top` have each lane's.

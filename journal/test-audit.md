@@ -381,3 +381,17 @@ Those that were deleted ran 0.1.0 or b7a7fb0, or imitated their handover. These 
 | Any data on an older tunnel counts as a return | Two fail |
 | No replay check of a packet that came in pieces | **Not caught.** By reading, the guard drops the copy as well |
 | Early data that the old tunnel has passed is opened | **Not caught.** By reading, it is refused a rank as well |
+
+## Windows by default
+
+These were listed by the model that changed them, and are still to be checked by another.
+
+| Test | Change |
+|---|---|
+| `TestTransfersAreStreamsOnlyWhereTCPCannotFillThePath` | Deleted with its rule |
+| `TestTransfersGiveWayOnlyIfAsked` | `TestTransfersGiveWayToCalls` wants the same 15 ms, by default |
+| `TestShedDropsOneSuperPacketAndNothingElse`, `TestACapOnOnePeerDropsNothingThatIsPacedToAnother`, those of `shape.Smoother` | Deleted with `give_way` and early pacing |
+| `TestVerdictOnLightLossOverALongPath` | The same limits, with `lanes.windows: false` at one host. `TestRepairedLossIsShownButNotBlamed` has the default |
+| `TestSlowFlowsLeaveALossyPathAndStayOffIt` | The same limits. It knows flows by their length, so it now leaves out chunks and Acks |
+| `TestTransferResumesInTimeAfterALongerOutage` | Between Laneways its expected failure need not show: one seed of three resumed in time |
+| `TestOnlyOldRepairsThatWouldSwampALegAreGivenUp`, `TestNoPacketOutlivesTheLifetimeOnAPathThatOnlyTrickles` | **Reversed by [design](slower-failover.md).** `TestAStreamEndsOnlyOnceItHasStoppedAdvancing`, `TestASecondRetryPassesAStreamsOldPackets` and `TestTransfersFailOverToMuchSlowerPaths` follow them |

@@ -50,3 +50,6 @@ The checker counted the loss because one of the relay's links had no carrier, th
 
 **Not fixed.** The first trace needs each lane's sends paced to what its path has carried, light flows and relay frames included. The second needs lost datagrams sent again, as other hosts fill the queue.
 Until then the checker keeps its exception.
+
+**Lane windows do not cure it.** With no freezes and no fault, that scene's UDP loses 0.23% with them and 0.34% without, of 160,000 datagrams. With freezes all three seeds still lose up to a third.
+Windows pace and repair only TCP transfers, and the burst after a thaw is mostly the UDP itself. To pace that would make light flows wait, so it was not built.

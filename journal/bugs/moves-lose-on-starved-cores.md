@@ -19,6 +19,9 @@ A move waits about 250 ms for the old path, as promise 2 says, and then drops it
 So one path stalled while another ran, and the receiver had read all that had come. A wait that is derived from our own lateness or the round trip would not have been long enough.
 The cure is to send again, on the new path, what the old one has not had acknowledged.
 
+**TCP transfers now have that cure**, as [streams](../repair.md). UDP and light flows do not: to repair them, a receiver would have to hold their newer packets, and they must never wait for a repair.
+For them the choice is between a longer hold and a loss that promise 2 allows.
+
 **Priority.** The unit now has `CPUWeight=1000` and `Nice=-10`, so that other work starves a daemon less. That does not help here, where the lab's network is what starves.
 Beside eight busy loops on four cores, the nice value alone took `lanelab bench unshaped8` from 4.3 Gbit/s (4.0 to 4.9) to 6.8 (6.1 to 7.1), on three seeds run in turn.
 The median of `rpc-idle` went from 1.7 to 1.1 ms, with ranges that overlap, and its 99th percentile stayed at 14 ms. The weight was not measured.

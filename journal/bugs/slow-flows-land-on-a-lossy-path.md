@@ -27,4 +27,7 @@ Neither differs from 3 of 60 by more than chance, and both slow every move by ch
 These counts are small, and the gain may be partly chance. Lucky proofs fell from three to one. In the other three a flow changed lane, twice from a base that was dropping 18% or more, which excuses it from waiting for a proof.
 An idle lane has no losses on record, so the record cannot help there. A sender that does not overfill the base would.
 
+**With lane windows** the base is overfilled less. In 160 faults on the same 20 seeds, flows landed 4 times with windows off and never with them on. In 240 more with them on, they landed twice.
+That is about a fifth as often, by small counts. Those two were not traced, so the bug stays open.
+
 **Test.** `TestNoSlowFlowLandsOnAPathThatHasLongBeenLossy`, an expected failure. A change to path control redraws its seed.
