@@ -255,7 +255,7 @@ type Lanes struct {
 	// Stripe spreads each TCP transfer over all lanes while there are fewer transfers than paths, so one connection fills eight paths in place of one.
 	// It is off because a flow then no longer keeps to one lane, and it costs CPU. Turn it on at the sender where single connections are the limit. See journal/striping.md.
 	Stripe  bool
-	GiveWay bool // slow a transfer that delays light flows on its path
+	GiveWay bool // has no effect, as Windows keep the queues short without it
 	Links   Links
 	NAT     NAT
 }

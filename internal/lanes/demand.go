@@ -162,7 +162,6 @@ func (k *driver) ready(l *lane) bool {
 func (k *driver) publish(now mono.Time) {
 	k.tunnel.Placer().SetHeldBack(k.base().RTT.Min > path.ReportInterval || slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.isFull(now) }))
 	k.tunnel.SetMTU(k.mtu.size()) // which another tunnel to the peer may have found
-	k.tunnel.SetRoundTrip(k.base().RTT.Min)
 	if len(k.lanes) == 1 {
 		return
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/plane"
 	"laneway/internal/sim"
 )
 
@@ -88,20 +87,16 @@ func TestClosedLanesResumeOnTheirPaths(t *testing.T) {
 	})
 }
 
-func TestTransfersGiveWayOnlyIfAsked(t *testing.T) {
-	for _, on := range []bool{false, true} {
-		eachSeed(t, 2, sim.Link{Delay: ms / 2, Rate: 50e6, Queue: 50 * ms}, func(s scene) {
-			s.a.Config.Lanes.GiveWay, s.a.Config.Lanes.Windows = on, false
-			s.start()
-			s.transfers(2)
-			s.w.Run(2 * second)
-			calls := s.w.AddCalls(s.a, s.b, 10*ms, sim.Route{})
-			s.w.Run(2 * second)
-			slices.Sort(calls.Times)
-			median, dropped := calls.Times[len(calls.Times)/2], s.a.PlaneStats().Drops[plane.DropGaveWay]
-			if on != (dropped > 0) || on != (median < 15*ms) {
-				s.Errorf("with give_way %v, %d segments were dropped, and calls took %v", on, dropped, median)
-			}
-		})
-	}
+func TestTransfersGiveWayToCalls(t *testing.T) {
+	eachSeed(t, 2, sim.Link{Delay: ms / 2, Rate: 50e6, Queue: 50 * ms}, func(s scene) {
+		s.start()
+		s.transfers(2)
+		s.w.Run(2 * second)
+		calls := s.w.AddCalls(s.a, s.b, 10*ms, sim.Route{})
+		s.w.Run(2 * second)
+		slices.Sort(calls.Times)
+		if median := calls.Times[len(calls.Times)/2]; median >= 15*ms {
+			s.Errorf("calls took %v", median)
+		}
+	})
 }

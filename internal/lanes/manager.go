@@ -32,8 +32,8 @@ import (
 type Settings struct {
 	// Count lanes open at first, and more follow demand up to Limit.
 	Count, Limit int
-	// Always opens them without waiting for a heavy flow, and GiveWay is lanes.give_way.
-	Always, GiveWay bool
+	// Always opens them without waiting for a heavy flow.
+	Always bool
 	// Streams is lanes.windows, and Stripe lanes.stripe.
 	Streams, Stripe bool
 	// NATSessions is lanes.nat.sessions.
@@ -42,7 +42,7 @@ type Settings struct {
 
 // SettingsOf reads the lanes section of a config.
 func SettingsOf(c config.Lanes) Settings {
-	s := Settings{Count: c.Count, Limit: c.Count, Always: c.Open == config.OpenAlways, GiveWay: c.GiveWay, Streams: c.Windows, Stripe: c.Stripe, NATSessions: c.NAT.Sessions}
+	s := Settings{Count: c.Count, Limit: c.Count, Always: c.Open == config.OpenAlways, Streams: c.Windows, Stripe: c.Stripe, NATSessions: c.NAT.Sessions}
 	if !c.CountSet && c.Count > 0 {
 		s.Limit = wire.MaxLanes
 	}

@@ -18,7 +18,6 @@ type survey struct {
 	// news says that echoes have come since it last planned.
 	news    bool
 	planned mono.Time
-	gaveWay mono.Time
 	// redrawn says that a pair of addresses has come back, and no train has left since.
 	redrawn bool
 	// trained is when the last train left.
@@ -52,7 +51,6 @@ func (sv *survey) optimise(now mono.Time) mono.Time {
 		for i, penalty := range s.Penalties(sv.scheduled(now), now) {
 			sv.lanes[numbers[i]].penalty = penalty
 		}
-		sv.giveWay(now)
 	}
 	if now.Sub(sv.trained) < trainDelays*sv.delay.needed() {
 		return mono.Never // the ticks go on
@@ -199,26 +197,5 @@ func (sv *survey) follow(plan schedule.Plan, numbers []int, now mono.Time) {
 	}
 	if open := len(sv.lanes) - 1; plan.Grow && open == sv.greeting.wanted() {
 		sv.demand.extra = max(sv.demand.extra, max(sv.demand.transfers, sv.demand.striping.lanesWanted(now))-sv.host.Count)
-	}
-}
-
-// giveWay drops one TCP super-packet of a transfer that keeps a long queue on the base's path, so that it slows down early.
-//
-// With every path full, that cut the 90th percentile of small calls beside CUBIC transfers from 19 ms to 3.5. It is off by default because it
-// drops users' packets on purpose, BBR ignores it, and it yields the path to other hosts' transfers. Turn on lanes.give_way
-// where calls matter more than a few percent of bulk, on paths that are the host's alone. See journal/giving-way.md.
-func (sv *survey) giveWay(now mono.Time) {
-	base := sv.lanes[0]
-	queue := base.path.Delay.Latest - base.path.Delay.Base()
-	// Behind a queue shorter than the empty round trip, the path would run dry.
-	if !sv.host.GiveWay || base.txRate == 0 || queue < max(path.Granularity, base.path.RTT.Min) || now.Sub(sv.gaveWay) < sv.pto() {
-		return
-	}
-	for _, l := range sv.lanes[1:] {
-		if l.load.Bulk > 0 && l.path != nil && sv.scheduler.Shares(base.path, l.path) {
-			l.Shed(now.Add(path.ReportInterval))
-			sv.gaveWay = now
-			return
-		}
 	}
 }

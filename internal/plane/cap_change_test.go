@@ -47,31 +47,6 @@ func TestACapHoldsThroughAChange(t *testing.T) {
 	}
 }
 
-func TestACapOnOnePeerDropsNothingThatIsPacedToAnother(t *testing.T) {
-	w, p := newPair(t, true)
-	capped := w.start(3)
-	w.connect(p.a, capped, true, 0)
-	p.a.SetCaps(capOn(capped))
-	newStream(p.a, capped).send(10)
-	w.pass(50 * ms)
-
-	p.openLane()
-	p.use(1)
-	p.ab.SetRoundTrip(60 * ms)
-	const bursts = 20
-	for range bursts {
-		p.a.read(p.burst(0))
-	}
-	w.flow()
-	atOnce := len(p.b.packets())
-	w.pass(time.Second)
-	w.flow()
-	if later := len(p.b.packets()); later == 0 || atOnce+later != 30*bursts {
-		t.Errorf("%d packets came at once and %d later, of %d", atOnce, later, 30*bursts)
-	}
-	p.a.expectDrops(drops{})
-}
-
 func TestAChangeOfCapDropsNoRelayedFrames(t *testing.T) {
 	w := newWorld(t)
 	a, r, b := w.start(1), w.start(2), w.start(3)

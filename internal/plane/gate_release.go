@@ -127,4 +127,4 @@ func (o *Outbound) admitGated(q *Ingress, b gated, now mono.Time) {
 }
 
 // pastGate reports whether the packet in hand has been through its gate. If it waited there again, it would come back behind the rest of its flow.
-func (o *Outbound) pastGate() bool { return o.gated || o.paced || o.releasing != nil }
+func (o *Outbound) pastGate() bool { return o.gated || o.releasing != nil }

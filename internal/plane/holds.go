@@ -31,7 +31,6 @@ type holdTimers struct {
 	in         *Inbound
 	out        *Outbound
 	unread     order.Unread
-	flows      turn.Waitlist[*flowPacer]
 	unfinished turn.Waitlist[*Ingress]
 	caps       shape.Waiting[capped]
 	waiting    turn.Waitlist[*receiver]
@@ -132,7 +131,7 @@ func (p *Plane) expireQueues(now mono.Time) mono.Time {
 		return min(r.sequence.Deadline(), again)
 	})
 	p.notices.Flush(&t.in.queries.batch, func(to *Tunnel, bodies [][]byte) { t.in.sendReplies(to, bodies, now) })
-	return min(next, t.out.releaseUnfinished(now), t.out.releaseFlows(now), t.out.releaseCapped(now), p.pacers.expire(&t.in.writer, now))
+	return min(next, t.out.releaseUnfinished(now), t.out.releaseCapped(now), p.pacers.expire(&t.in.writer, now))
 }
 
 func (t *holdTimers) held() int {

@@ -57,7 +57,6 @@ type flow struct {
 	stripe   []*legWindow   // its stream's legs, of which leg is the first
 	turn     int            // counts its batches, for touchStripe
 	floor    stripe.Floor
-	pacer    *flowPacer // nil until it is heavy on a long path
 
 	generation uint64
 	wait       wire.Wait // not zero while the last move may be draining
@@ -93,7 +92,7 @@ func (q *Ingress) flowOf(key *packet.Flow) *flow {
 	return f
 }
 
-// evict forgets the longest silent of a few flows. One with packets in a cap or pacer would lose them, so it counts as busy.
+// evict forgets the longest silent of a few flows. One with packets in a cap would lose them, so it counts as busy.
 func (q *Ingress) evict() {
 	const sample = 8
 	var victim packet.Flow
@@ -113,7 +112,7 @@ func (q *Ingress) evict() {
 	delete(q.flows, victim)
 }
 
-func (f *flow) waits() bool { return !f.backlog.Empty() || !f.pacer.empty() }
+func (f *flow) waits() bool { return !f.backlog.Empty() }
 
 // ingressOf returns the Ingress through which the device sends a flow.
 func (p *Plane) ingressOf(key *packet.Flow) *Ingress {

@@ -34,7 +34,6 @@ type Lane struct {
 
 	tx      atomic.Pointer[sender] // nil until the first Steer
 	traffic traffic
-	shed    atomic.Int64 // see Shed
 	class   mainClass
 	txECN   ecnSender
 	// ownFrames counts those of this host's relayed tunnels, which have the same data in the plane's totals.
@@ -194,14 +193,6 @@ func (l *Lane) AwaitUntil(until mono.Time) {
 func (l *Lane) worn() bool {
 	s := l.tx.Load()
 	return s != nil && s.leg >= wornLeg
-}
-
-// Shed drops the lane's next TCP super-packet, if one comes by until. Its sender slows down as it would for a full queue.
-func (l *Lane) Shed(until mono.Time) { l.shed.Store(int64(until)) }
-
-// sheds spares a FIN, as nothing follows it to show the loss.
-func (l *Lane) sheds(it *item, now mono.Time) bool {
-	return int64(now) < l.shed.Load() && it.TCPSegment() != 0 && !it.IsFin() && l.shed.Swap(0) != 0
 }
 
 // Path returns the current leg's path.

@@ -45,7 +45,6 @@ type Outbound struct {
 	cutter        offload.Cutter
 	body          []byte   // scratch, for a marker or a head
 	releasing     *backlog // set if the packets come out of a rate cap
-	paced         bool     // set if they come out of their flow's pacer
 	gated         bool     // set if they come out of a gate
 	datagram      cappedDatagram
 }
@@ -175,9 +174,6 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		}
 		f.passed, routed = version, version
 	}
-	if o.paces(q, f, &key, it, b, now) {
-		return
-	}
 	caps := o.plane.caps.Load()
 	if caps != nil && o.holds(*caps, q, f, &key, it, b, now) {
 		return
@@ -205,10 +201,6 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		if f.due(t, now) || f.stream != nil && f.stream.Retries.Repeated() {
 			it = o.review(it, f, &key, t, now)
 		}
-	}
-	if f.leg.lane.sheds(it, now) {
-		o.plane.drop(DropGaveWay, it.Segments())
-		return
 	}
 	if o.releasing != nil && !o.releasing.Leave(capOn(*caps, f.leg.dataPath()), len(it.Data), now) {
 		o.plane.dropCapped(it.Segments())

@@ -22,7 +22,7 @@ const (
 	DropKeyExhausted
 	DropRateCap
 	DropPacing
-	DropGaveWay
+	DropGaveWay // never counted, but its metric is released
 	DropWindowQueue
 	DropForbidden
 	DropSendFailed

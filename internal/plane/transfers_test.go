@@ -6,7 +6,6 @@ import (
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet"
 	"laneway/internal/packet/packettest"
-	"laneway/internal/plane"
 )
 
 // burst is a TCP super-packet of 30 segments from a to b.
@@ -27,23 +26,5 @@ func TestFinFreesATransfersPlace(t *testing.T) {
 		if got := p.ab.Placer().Loads(nil, w.now)[1].Bulk; got != step.bulk {
 			t.Errorf("after flags %#x the lane has %d transfers, want %d", step.flags, got, step.bulk)
 		}
-	}
-}
-
-func TestShedDropsOneSuperPacketAndNothingElse(t *testing.T) {
-	w, p := newPair(t, true)
-	p.ab.Base().Shed(w.now.Add(ms))
-	udp := offloadtest.Super(packettest.UDP(portOf(p.a.v4, 1), portOf(p.b.v4, openPort), noise(3000)), 1000)
-	p.a.read(udp, p.burst(packet.FIN))
-	p.a.expectDrops(drops{})
-	p.a.read(p.burst(0), p.burst(0))
-	p.a.expectDrops(drops{plane.DropGaveWay: 30})
-
-	p.ab.Base().Shed(w.now.Add(ms))
-	w.pass(2 * ms)
-	p.a.read(p.burst(0))
-	w.flow()
-	if got := len(p.b.packets()); got != 3+3*30 {
-		t.Errorf("%d packets arrived, want all but one super-packet", got)
 	}
 }

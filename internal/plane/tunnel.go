@@ -69,7 +69,6 @@ type Tunnel struct {
 	placer    place.Placer
 	class     mainClass
 	mtu       atomic.Int32 // the longest body that the paths carry, or 0 for any
-	spread    atomic.Int64 // the time.Duration over which its flows spread a burst, or 0
 
 	confirming                  sync.Mutex
 	confirmed, laneway, removed atomic.Bool
