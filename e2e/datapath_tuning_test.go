@@ -118,4 +118,3 @@ func (n node) spreadsOver(lanes int) error {
 	}
 	return nil
 }
-

@@ -33,7 +33,7 @@ func (p *Placer) striped(lane int) bool { return p.usable(lane) && p.lanes[lane]
 
 // takes reports whether m may be placed on a lane. While streams are striped, that must be one of theirs.
 func (p *Placer) takes(lane int, m *member) bool {
-	return p.striped(lane) || p.usable(lane) && !(m.stream && p.striping)
+	return p.striped(lane) || p.usable(lane) && (!m.stream || !p.striping)
 }
 
 // addStripes counts each striped stream in the loads of all its lanes.
