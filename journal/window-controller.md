@@ -102,6 +102,5 @@ One calm run of that case gave the others 91, and 71 with windows off.
 - Several legs in one deep queue take each other for TCP, and fill it as TCP would. Hosts do not drain together; the wall clock could align them.
 - `main-wan` (54 to 61% over 5 s) and `main-policer` (63 to 73%) were last timed on a quiet machine at 7510852, before most of the changes above.
   In `main-wan`, `main-loss` and `files80` (62 to 68%) traces show the window well above what is in flight: the inner CUBIC has left slow start early, and is the limit.
-- BBR on paths far apart (`spread-warm`) is not cured.
 - Slow paths cost nearly twice the CPU, in wake-ups and acknowledgements.
 - The scheduler still times idle paths by bursts. The pace toward Nebula is unchanged.
