@@ -34,7 +34,7 @@ func (s *slabs) cut(size int) []byte {
 			slab[at] = 1 // the kernel collapses no range that is wholly absent
 		}
 		// MADV_HUGEPAGE would have a worker's page fault wait for the kernel to compact memory. A failure leaves small pages.
-		go unix.Madvise(slab[:], unix.MADV_COLLAPSE) //nolint:errcheck
+		go unix.Madvise(slab[:], unix.MADV_COLLAPSE) //nolint:errcheck // it only tunes
 	}
 	start := s.used
 	s.used += (size + cacheLine - 1) &^ (cacheLine - 1)
