@@ -57,6 +57,7 @@ agree on every tunnel and lane, and the hub keeps nothing of peers that have lef
 	flags.IntVar(&o.Peers, "peers", 100, "how many peers there are")
 	flags.Float64Var(&o.NebulaShare, "stock", 0, "`share` of the peers that run Nebula, from 0 to 1")
 	flags.BoolVar(&o.NebulaHub, "stock-hub", false, "run Nebula on the hub, the lighthouses and the witness")
+	flags.BoolVar(&o.OwnLighthouses, "laneway-lighthouses", false, "with --stock-hub, keep Laneway on the lighthouses")
 	flags.StringSliceVar(&f.events, "events", []string{"peers", "hub", "lighthouse"}, "what follows the first arrival")
 	flags.IntVar(&o.Lanes, "lanes", 8, "lanes.count; 0 turns lanes off")
 	flags.StringVar(&f.open, "open", "on-demand", "lanes.open: on-demand or always")

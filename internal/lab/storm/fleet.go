@@ -115,7 +115,7 @@ func (o Options) role(index int) (ours bool, cpus []int) {
 	case index == 1:
 		return !o.NebulaHub, o.Cores.Witness
 	case peer < 0:
-		return !o.NebulaHub, o.Cores.Lighthouses
+		return !o.NebulaHub || o.OwnLighthouses, o.Cores.Lighthouses
 	default:
 		return int(float64(peer+1)*o.NebulaShare) == int(float64(peer)*o.NebulaShare), o.Cores.ofPeer(peer)
 	}

@@ -52,6 +52,7 @@ type Options struct {
 	Peers           int
 	NebulaShare     float64 // of the peers, from 0 to 1
 	NebulaHub       bool    // the lighthouses and the witness then run Nebula too
+	OwnLighthouses  bool    // the lighthouses run Laneway all the same
 	NAT             lab.NAT // one, that all the peers are behind
 	Lanes           int     // lanes.count, on every host
 	Always          bool    // lanes.open: always, on every host
