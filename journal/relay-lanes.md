@@ -40,8 +40,8 @@ A hop sees a chunk's type in the framed header, which is not encrypted.
 
 - **Such a channel is heavy at once.** A striped transfer begins with little on each channel. They stayed on the hop's base, the sender saw one queue, and TCP left slow start.
   Under 5.5 paths of 8 were filled after 5 s in 4 seeds of 40, and now in 2 of 120. It changed nothing for eight connections.
-- **Its lane is not moved for background loss, nor exchanged.** Both rules assume that TCP meets the loss, and that the lane's round trip is all of TCP's.
-  Moves in 6 s at 0.1% loss fell from 18 on each hop to 11, and goodput did not change. Direct lanes make 6.
+- **Tried and dropped:** not moving its lane for loss, nor exchanging it. Both rules assume that TCP meets the loss, and that the lane's round trip is all of TCP's.
+  Moves in 6 s at 0.1% loss fell from 18 on each hop to 11, where direct lanes make 6. Goodput did not change.
 
 ## The cipher
 
