@@ -107,7 +107,7 @@ func buffers(h api.Host) api.Finding {
 
 // superPackets notices many slow connections. TCP shortens their super-packets, and each costs a read, whatever its length.
 func superPackets(s api.SuperPackets) []api.Finding {
-	const costlyRate, shortBytes, advisedSegments = 30e3, 24 << 10, 32
+	const costlyRate, shortBytes, advisedSegments = 30e3, 12 << 10, 32
 	if s.Rate < costlyRate || s.MeanBytes >= shortBytes || s.MinSegments >= advisedSegments {
 		return nil
 	}
