@@ -30,7 +30,7 @@ Figures are from machine B, under other load, so they are noisy. Machine A has n
 It pays, under loss too, so releases link it. The batch was expected to save only the 40 ns of a call, about 2%, and saved 9% or more. A batch is the slices of one
 super-packet when sealing, and one train when opening. The bytes on the wire are the same, and a test holds the two ciphers to that at every length up to 9,100.
 
-Only lanes use it. Its key schedule is larger than Go's, and a call to C wakes the runtime's monitor, which would cost light traffic more than the cipher does.
+Only lanes used it, until [every key got it for long batches](hundred-gigabits.md). Its key schedule is larger than Go's, and a call to C wakes the runtime's monitor, which would cost light traffic more than the cipher does.
 It needs cgo, so it is behind the build tag `ipsecmb`.
 
 ## Sealing several datagrams as one
