@@ -18,8 +18,6 @@ type survey struct {
 	// news says that echoes have come since it last planned.
 	news    bool
 	planned mono.Time
-	// redrawn says that a pair of addresses has come back, and no train has left since.
-	redrawn bool
 	// trained is when the last train left.
 	trained mono.Time
 	// sent is the bytes of data at the last look.
