@@ -19,8 +19,12 @@ func withWindows(t *testing.T, stripe bool, link sim.Link, scenario func(s scene
 		for range 2 {
 			transfers = append(transfers, s.AddTransfer(a, b, sim.TransferOptions{}), s.AddTransfer(b, a, sim.TransferOptions{}))
 		}
-		s.run(2 * second)
-		s.want(a.PlaneStats().StreamBytesOut > 0, "no transfer is a stream")
+		streams := false
+		for range 20 { // they are empty whenever TCP awaits its own acknowledgements
+			s.run(100 * ms)
+			streams = streams || s.Elapsed() > 1500*ms && a.PlaneStats().StreamBytesOut > 0
+		}
+		s.want(streams, "no transfer is a stream")
 		scenario(s, a, b, transfers)
 		s.run(promise + second)
 		for _, tr := range transfers {
