@@ -25,7 +25,7 @@ func holdCopy(d *datagram) *held {
 	return h
 }
 
-// holdTimers is the receivers that are waiting at a gap, and the caps and flows that have packets waiting.
+// holdTimers is the receivers that are waiting at a gap, and the caps that have packets waiting.
 type holdTimers struct {
 	expiring   sync.Mutex // guards in, out and unread
 	in         *Inbound

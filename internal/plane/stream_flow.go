@@ -87,10 +87,11 @@ func (f *flow) streamOver(now mono.Time) bool {
 func (o *Outbound) moveStream(f *flow, leg *sender, now mono.Time) bool {
 	streams := &f.tunnel.peer.streams
 	over, light, short := f.streamOver(now) || !leg.continues(f.leg), !f.place.Heavy(), streams.pressure() > endAbove
-	if over || light || short || f.stream.Retries.Repeated() {
+	o.lockStreams(streams)
+	defer o.lockStreams(nil)
+	if over || light || short || f.stream.Futile(now) {
 		o.applyInput() // as it may end, with what it has queued
 		o.lockStreams(streams)
-		defer o.lockStreams(nil)
 		if light && f.stream.Empty() || f.stream.Futile(now) {
 			f.stream.End()
 		}

@@ -72,3 +72,13 @@ func TestAStreamsLostMarkerIsSentAgain(t *testing.T) {
 	w.pass(10 * ms) // for the wait at the gap
 	tr.expectMissing(0)
 }
+
+func TestANewPacketPassesAStreamsVeryOldOnes(t *testing.T) {
+	w, tr := newTransfer(t)
+	tr.send(30000, true)
+	w.take()
+	w.now = w.now.Add(1500 * ms)
+	tr.send(1300, true)
+	w.flow()
+	tr.expectMissing(30000)
+}

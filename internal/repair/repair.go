@@ -10,9 +10,11 @@ package repair
 import "time"
 
 const (
-	// Lifetime is how long a stream goes on repairing one packet.
+	// Lifetime is how long a stream lasts without advancing.
 	// It outlasts the slowest failover. Older data would teach TCP a long round trip.
 	Lifetime = 3 * time.Second
+	// maxAge is how late a packet may be delivered while its flow goes on sending.
+	maxAge = 1200 * time.Millisecond
 	// memory is how long a receiver remembers a silent stream. Its sender has ended it by then.
 	memory = 2 * Lifetime
 )

@@ -126,10 +126,14 @@ func (s *Stream) Empty() bool { return s.waiting.len()+s.kept.len() == 0 }
 // Backlogged reports whether more than a batch is waiting.
 func (s *Stream) Backlogged() bool { return s.waitingBytes > maxBatch }
 
-// Futile reports whether TCP keeps timing out behind old packets. The path may be dead. Or it is slow, and they lie beyond
-// one that was dropped, so that the receiving program can read none of them. Either way TCP is ready to send them all again.
+// Futile reports whether TCP had better send again what s keeps. If it keeps timing out behind old packets, the path is dead, or they lie beyond
+// one that was dropped, so that the receiving program can read none of them. And packets older than maxAge would teach it a timeout of over 3 s.
 func (s *Stream) Futile(now mono.Time) bool {
-	return s.Retries.Repeated() && s.kept.len() > 0 && now.Sub(s.kept.first().queued) > 2*s.maxWait()
+	if s.kept.len() == 0 {
+		return false
+	}
+	age := now.Sub(s.kept.first().queued)
+	return age > 2*s.maxWait() && (s.Retries.Repeated() || age > maxAge)
 }
 
 // Stalled returns for how long s has not advanced, beyond the longest wait for the window.
