@@ -2,7 +2,7 @@
 
 [Streams](repair.md) were off by default. They cost a fifth more CPU on `main`, and `flows1000` fell from 32 Gbit/s to 6.
 A rule that used them only on long or lossy paths misjudged `main` in half its runs, and a limit of 128 transfers hid the collapse.
-Both are gone: every transfer between Laneways is a stream. The rule is in `experiments/repair/streams-first.patch`.
+Both are gone. Only [a server with many busy clients](busy-server.md) still sends plain by rule: with streams, `busy/300/shaped` got 0.75 Gbit/s against 1.84. The first rule is in `experiments/repair/streams-first.patch`.
 
 `lanes.windows` stays, as a way to leave congestion control to the inner TCP.
 

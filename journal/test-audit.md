@@ -394,4 +394,4 @@ These were listed by the model that changed them, and are still to be checked by
 | `TestVerdictOnLightLossOverALongPath` | The same limits, with `lanes.windows: false` at one host. `TestRepairedLossIsShownButNotBlamed` has the default |
 | `TestSlowFlowsLeaveALossyPathAndStayOffIt` | The same limits. It knows flows by their length, so it now leaves out chunks and Acks |
 | `TestTransferResumesInTimeAfterALongerOutage` | Between Laneways its expected failure need not show: one seed of three resumed in time |
-| `TestOnlyOldRepairsThatWouldSwampALegAreGivenUp`, `TestNoPacketOutlivesTheLifetimeOnAPathThatOnlyTrickles` | **Reversed by [design](slower-failover.md).** `TestAStreamEndsOnlyOnceItHasStoppedAdvancing`, `TestASecondRetryPassesAStreamsOldPackets` and `TestTransfersFailOverToMuchSlowerPaths` follow them |
+| `TestOnlyOldRepairsThatWouldSwampALegAreGivenUp`, `TestNoPacketOutlivesTheLifetimeOnAPathThatOnlyTrickles` | **Changed by [design](slower-failover.md):** an old stream that advances now lasts until its flow's next packet. `TestANewPacketPassesAStreamsVeryOldOnes`, `TestAStreamEndsOnlyOnceItHasStoppedAdvancing`, `TestASecondRetryPassesAStreamsOldPackets` and `TestTransfersFailOverToMuchSlowerPaths` follow them |
