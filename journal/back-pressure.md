@@ -29,7 +29,10 @@
 | Progress in every search's probes | With seven paths lossy, 11 of 160 relayed pairs missed 3 s, against 4. Only after an exchange, it is 6 |
 | The whole delay added to every round of a search | Flows to a host under a low cap stalled for 2.3 s. Only the part that is lateness is added |
 
-A lone pair must not learn a lag, since its searches are cheap and its failovers should not wait. So each tunnel gives two samples a second, and one sample moves the figure by a 64th.
+A lone pair must not learn a lag, since its searches are cheap and its failovers should not wait. So each tunnel gives two samples of each kind a second, and one sample moves the figure by a 64th.
+
+**At 10,000 peers the storm came back** on a quiet machine: in 1 run of 3 with a hub on two cores, and in all 3 on eight. A dead path then left 589 and 2,300 peers silent. The hub read its messages at once, and stepped its drivers 0.4 s late, which the lag did not count.
+It now counts late steps too. Those runs were not repeated for this entry.
 
 ## 300 callers at a slow Nebula hub
 

@@ -72,6 +72,11 @@ func (en *env) openingTimeout() time.Duration {
 func (en *env) relayed() bool { return en.paths.Primary.Relay != nil }
 
 func (en *env) reviewDelay(now mono.Time) {
+	// Messages are read ahead of timers, so a saturated host may read at once, and yet answer late.
+	if due := min(en.nextTick, en.echoes.deadline()); due < now.Add(-path.MaxAckDelay) && now.Sub(en.delay.stepSampled) >= lagSampleGap {
+		en.host.lag.sample(now.Sub(due), now)
+		en.delay.stepSampled = now
+	}
 	capRate, debt := en.tunnel.CapDebt(now)
 	en.delay.review(strain{en.share.delay(), en.host.lag.delay(now), capRate, debt, en.manager.Held}, now)
 }

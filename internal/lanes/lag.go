@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// The lag rises by one part in lagSamples toward each longer wait, and fades with lagMemory. A tunnel gives one sample in each lagSampleGap.
+	// The lag rises by one part in lagSamples toward each longer wait, and fades with lagMemory. A tunnel gives one sample of each kind in each lagSampleGap.
 	// So it takes many peers to raise it: a few can afford needless searches, and their failovers should not wait.
 	lagSamples   = 64
 	lagMemory    = 5 * time.Second
 	lagSampleGap = 500 * time.Millisecond
 )
 
-// hostLag is about the longest that control messages have lately waited to be read, by this host and by its peers.
+// hostLag is about the longest that control messages have lately waited to be read or answered, by this host and by its peers.
 // One tunnel cannot tell a late answer from a dead path, but lateness that other tunnels have just met is likely to be its own.
 type hostLag struct {
 	peak time.Duration

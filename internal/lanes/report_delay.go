@@ -36,6 +36,8 @@ type reportDelay struct {
 	longestEnd mono.Time
 	// lag is the part that is due to lateness, which the answers to probes suffer too.
 	lag time.Duration
+	// stepSampled is when the hostLag was last told of a late step.
+	stepSampled mono.Time
 	// surveyed is when the scheduler's last spell began.
 	surveyed mono.Time
 	// overrun is the rate of the cap that was overrun, or 0. Fewer reports end the debt, so this lasts until the rate changes.
