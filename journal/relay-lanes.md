@@ -21,7 +21,7 @@ Only the last was built.
 - **Striping needs nothing new**, as the ends' lanes are ordinary ones.
 
 Lane *n* of a relayed tunnel takes channel *n* of its relay entry. A frame is lane data, so reports cover it. `lanes/frames.go` and `frame_width.go`, 288 lines, are deleted.
-A hop to a Nebula is watched as any Nebula's tunnel is. A hop to da8302b is left to that host's own frame probes.
+A hop to a Nebula is watched as any Nebula's tunnel is. A hop to da8302b was left to that host's own frame probes, which miss a path that is lossy toward it. So probes follow its frames again.
 
 ## Order
 

@@ -33,6 +33,7 @@ type driver struct {
 	pairs       pairChooser
 	mtuSearch   mtuSearch
 	prover      prover
+	frameProber frameProber
 	failover    failover
 	survey      survey
 	reporter    reporter
@@ -48,6 +49,7 @@ func (k *driver) join() {
 	k.pairs = pairChooser{env: &k.env, mtuSearch: &k.mtuSearch, prover: &k.prover}
 	k.mtuSearch = mtuSearch{env: &k.env}
 	k.prover = prover{env: &k.env}
+	k.frameProber = frameProber{env: &k.env, prover: &k.prover}
 	k.failover = failover{env: &k.env, mtuSearch: &k.mtuSearch, pairs: &k.pairs, prover: &k.prover, puncher: &k.puncher, senderWatch: &k.senderWatch}
 	k.survey = survey{env: &k.env, pairs: &k.pairs, prover: &k.prover, puncher: &k.puncher}
 	k.reporter = reporter{env: &k.env, puncher: &k.puncher, survey: &k.survey}
@@ -150,6 +152,7 @@ func (k *driver) tick(now mono.Time) {
 		}
 		awaiting = l.steered() && l.countTail(now) || awaiting
 	}
+	k.frameProber.follow(now)
 	k.manager.Carried(clean, 0)
 	k.manager.CarriedClean(clean * float64(path.ReportInterval+k.delay.agreed()) / float64(slowInterval))
 	testing := k.busy

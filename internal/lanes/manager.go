@@ -66,6 +66,8 @@ type Options struct {
 	Budget *path.Budget
 	// RekeyPackets, if not zero, replaces plane.RekeyPackets.
 	RekeyPackets uint64
+	// NoLaneFrames makes a simulated host take relay frames only in Nebula's form, as the first release does.
+	NoLaneFrames bool
 
 	Rand *rand.Rand
 	// Entropy is read for keys, on the Manager's goroutine.

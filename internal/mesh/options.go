@@ -50,6 +50,7 @@ type Options struct {
 	Version      string
 	Condition    func() uint32
 	RekeyPackets uint64
+	NoLaneFrames bool
 	// AsNebula makes this host neither mark its handshakes nor offer lanes, so that
 	// every peer treats it as Nebula. The simulation uses it.
 	AsNebula bool

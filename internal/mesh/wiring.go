@@ -59,7 +59,7 @@ func (m *Mesh) join(o Options, now mono.Time) {
 func (m *Mesh) newLanes(o Options, budget *path.Budget) *lanes.Manager {
 	return lanes.New(o.Plane, lanes.Options{
 		Settings: lanes.SettingsOf(o.Config.Lanes), Cipher: o.Config.Cipher, Ports: o.Ports, Version: o.Version, Condition: o.Condition,
-		Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane, RekeyPackets: o.RekeyPackets,
+		Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane, RekeyPackets: o.RekeyPackets, NoLaneFrames: o.NoLaneFrames,
 		Budget: budget, PathFailed: m.nebulaPaths.PathFailed,
 		Suspect: func(pt *plane.Tunnel, now mono.Time) {
 			if t := m.table.Find(pt); t != nil {

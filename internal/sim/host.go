@@ -34,6 +34,8 @@ type Host struct {
 	Nebula bool
 	// RekeyPackets, if set, is how many packets a lane sends under one key.
 	RekeyPackets uint64
+	// NoLaneFrames is as in lanes.Options.
+	NoLaneFrames bool
 	// Skew is how far the host's wall clock is from the truth. It acts at once.
 	Skew time.Duration
 	// Workers handshake jobs run side by side, and each takes JobTime.

@@ -89,7 +89,7 @@ func startProcess(h *Host) (*process, error) {
 	p.plane.SetCaps(cfg.Listen.RateCaps)
 	p.ingress, p.outbound, p.inbound = p.plane.NewIngress(), p.plane.NewOutbound(p), p.plane.NewInbound(p)
 	p.mesh, err = mesh.New(mesh.Options{
-		Config: &cfg, Identity: id, Plane: p.plane, Ports: p.ports, AsNebula: h.Nebula, RekeyPackets: h.RekeyPackets,
+		Config: &cfg, Identity: id, Plane: p.plane, Ports: p.ports, AsNebula: h.Nebula, RekeyPackets: h.RekeyPackets, NoLaneFrames: h.NoLaneFrames,
 		Wall: func() time.Time { return w.Wall().Add(h.Skew) },
 		Rand: rand.New(w.entropy()), Entropy: w.entropy(), Log: slog.New(w.Logs).With("host", h.Name),
 		Jobs: h.Workers,

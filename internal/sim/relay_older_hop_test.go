@@ -1,0 +1,45 @@
+package sim_test
+
+import (
+	"testing"
+
+	"laneway/internal/sim"
+)
+
+func TestHopWithoutLaneFramesLeavesAFaultyPath(t *testing.T) {
+	faults := map[string]struct {
+		loss   float64
+		passes int
+	}{"dead": {1, 0}, "lossy": {0.3, 0}, "narrow": {1, 600}}
+	for name, fault := range faults {
+		for _, older := range []string{"relay", "receiver"} {
+			t.Run(name+"/to an older "+older, func(t *testing.T) {
+				eachSeed(t, func(s scene) {
+					a, b, hub := s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")
+					a.UseLighthouse(hub)
+					b.UseLighthouse(hub)
+					from, to := a, hub
+					if older == "receiver" {
+						from, to = hub, b
+					}
+					to.NoLaneFrames = true
+					a.UseRelay(hub)
+					b.UseRelay(hub)
+					loss := 0.0
+					s.Net.Tap = func(d sim.Datagram) bool {
+						faulty := d.From == from.Listen() && d.To == to.Listen() && len(d.Data) > fault.passes
+						return (d.From.Addr() == hub.Public || d.To.Addr() == hub.Public) && !(faulty && s.Rand.Float64() < loss)
+					}
+					s.meet(a, b, 20*ms)
+					s.AddFlow(a, b, 20*ms, 1000)
+					s.run(5 * second)
+					loss = fault.loss
+					s.run(promise)
+					later := []*sim.Flow{s.AddFlow(a, b, 10*ms, 1000)}
+					s.run(second)
+					s.nothingLost(later)
+				})
+			})
+		}
+	}
+}
