@@ -6,7 +6,7 @@
 
 ## What each change gained
 
-`lanelab crowd --peers 5000`, with two cores of a shared machine for the hub and two for the peers. Each row is one or two runs, and adds to the last. 10,000 peers were not run.
+`lanelab crowd --peers 5000`, with two cores of a shared machine for the hub and two for the peers. Each row is one or two runs, and adds to the last.
 
 | Change | Pinged, % of a core | A path dies: silent for over 3 s |
 |---|---|---|
@@ -32,7 +32,8 @@
 A lone pair must not learn a lag, since its searches are cheap and its failovers should not wait. So each tunnel gives two samples of each kind a second, and one sample moves the figure by a 64th.
 
 **At 10,000 peers the storm came back** on a quiet machine: in 1 run of 3 with a hub on two cores, and in all 3 on eight. A dead path then left 589 and 2,300 peers silent. The hub read its messages at once, and stepped its drivers 0.4 s late, which the lag did not count.
-It now counts late steps too. Those runs were not repeated for this entry.
+It now counts late steps too. One run of 10,000 on the four shared cores then had no lasting storm, and took 65% of a core, where the aim is 35.
+A dead path left none silent for over 3 s, but the longest silence was 3.00 s, so there is no margin.
 
 ## 300 callers at a slow Nebula hub
 
