@@ -48,7 +48,8 @@ func (f *failover) check(l *lane, now mono.Time) {
 	lossier := func(other *lane) bool { return other.recentLost > l.recentLost && other.loss() > l.loss() }
 	// Many small windows in one queue lose several percent, and a train's probes more. A path that was first timed in that queue does not show it.
 	explains := func(other *lane) bool {
-		return other.path != nil && other.path.RTT.Queued() && l.loss() < min(4*other.loss(), path.FairLoss+maxCrowdLoss)
+		sameQueue := other.path != nil && other.path.RTT.Queued() && p.RTT.Smoothed > other.path.RTT.Min+path.StandingQueue
+		return sameQueue && l.loss() < min(4*other.loss(), path.FairLoss+maxCrowdLoss)
 	}
 	if l.load.Bulk > 0 && slices.ContainsFunc(f.lanes, explains) {
 		p.Excuse(now)
