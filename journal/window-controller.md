@@ -97,10 +97,4 @@ One calm run of that case gave the others 91, and 71 with windows off.
 
 ## What is left
 
-- Beside BBR's first version, in a short queue or behind a policer, a leg gets 5 to 11% of its share, as CUBIC does. An inner BBR would have held its own.
-- One transfer beside one CUBIC in a 100 ms queue gets about half its share.
-- Several legs in one deep queue take each other for TCP, and fill it as TCP would. Hosts do not drain together; the wall clock could align them.
-- `main-wan` (54 to 61% over 5 s) and `main-policer` (63 to 73%) were last timed on a quiet machine at 7510852, before most of the changes above.
-  In `main-wan`, `main-loss` and `files80` (62 to 68%) traces show the window well above what is in flight: the inner CUBIC has left slow start early, and is the limit.
-- Slow paths cost nearly twice the CPU, in wake-ups and acknowledgements.
-- The scheduler still times idle paths by bursts. The pace toward Nebula is unchanged.
+[A later entry](window-on-unseen-networks.md) takes up bursts of loss, BBR, deep queues and throttled port pairs, and has the present list. [The pace toward Nebula](nebula-pace-under-loss.md) has its own.
