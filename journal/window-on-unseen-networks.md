@@ -68,7 +68,7 @@ On 100 fresh seeds at 95414ee, `farm` had a median of 99% of the ideal and a 5th
   went from 87, 91, 75, 88 to 92, 89, 92. But at thrice, a striped transfer behind one policer stayed striped in 6 seeds of 30, against none, and twice failed some too. The cause is not known. It is `experiments/windows/paced-start.patch`.
 - **A larger additive step** evened out latecomers (57 to 83) and took rivals in a 5 ms queue from 84 to 62.
 - **Carrying the least delay to a new leg**, heeding every loss of a tiny window, and a higher tolerance did nothing for moves on one full link. Its queue dropped the probes, so the path is now excused.
-  Of 60 seeds of `TestFullLinkCausesFewMovesAndNoHandshake`, 4 to 8 were over its limit, and then 0 to 2.
+  Of 60 seeds of `TestFullLinkCausesFewMovesAndNoHandshake`, 4 to 8 were over its limit, and then 1. Excusing a lane with a single transfer kept slow flows on a lossy path for longer in some seeds, so it takes several.
 
 ## What is left
 
