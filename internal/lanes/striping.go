@@ -55,7 +55,7 @@ func (k *driver) planStripes(view []place.Lane, now mono.Time) {
 			window := l.Window()
 			s.lanes = append(s.lanes, stripe.Lane{
 				Number: l.number, Lag: v.Lag, Transfers: l.load.Fast, Sent: l.Traffic().TxPackets - window.Repaired, Policed: window.Policed(now) > 0,
-				Limited: l.load.Bulk > 0 && (window.Queueing() || now.Sub(l.droppedAt) < l.memory()),
+				Limited: l.load.Bulk > 0 && (window.UsuallyQueueing() || now.Sub(l.droppedAt) < l.memory()),
 			})
 		}
 	}

@@ -15,3 +15,6 @@ func (c *Controller) Merge(from *Controller) {
 
 // Queueing reports whether the latest datagram to be timed had to wait on the path, if only behind its own burst.
 func (c *Controller) Queueing() bool { return c.delays.queue > target/2 }
+
+// UsuallyQueueing is Queueing for the mean of many datagrams, which one pause of a host does not sway.
+func (c *Controller) UsuallyQueueing() bool { return c.delays.usual > target/2 }
