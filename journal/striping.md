@@ -62,9 +62,10 @@ On 32 quiet EPYC vCPUs, three runs in turn:
 | Striped on 8 × 2.5 Gbit/s | 8.6, 9.0, 9.3 |
 | Two connections there | 13.1, 13.4, 12.9 |
 
-That is 88 to 90% of one unshaped transfer, and far from the 17 Gbit/s that the paths allow. The daemons use three cores in all, so one flow's serial steps are the limit, and not the cipher.
+That is 88 to 90% of one unshaped transfer, and far from the 17 Gbit/s that the paths allow. The daemons use three cores in all, so one flow's serial steps are probably the limit, and not the cipher.
 In a profile on four cores, the receiver's in-order part was about a third of its time, so it was left under the stream's lock.
 Since striping cost a tenth where no path is the limit, it now stops after 0.5 s in which none has delayed or lost anything (`stripe/need.go`).
+Judged by each lane's latest sample, that gained nothing on four busy cores: 5.7, 6.6, 6.9 against 6.4, 7.4, 7.9 pinned. By the mean it gives 6.2, 9.6, 10.1, 9.8 against 6.6, 9.9, 9.3, 7.7. The table above is from before either.
 
 ## Real programs
 
@@ -75,6 +76,8 @@ In 90 more of each it was two striped and five pinned, and the simulation has it
 
 - On 40 drawn networks the mean is 89%, with each counted as 100 at most. The worst, 44 to 50%, have over 20 policers. Nothing shows which lanes share those, so they are found by chance.
 - Lanes that share some of several policers are not reduced to one each. Two policers of unequal rates can pass for one, and so can eight for the first 5 s, if the transfers were still speeding up.
+- Calls beside a striped transfer take 15.5 ms at a round trip of 10, against 10.8 beside a pinned one, as no path is free.
+- `lanelab chaos` held every promise with five hosts striping. Seven hosts on four shared cores broke the 3 s limit, striped or not, and once sent a Nebula packets out of order. That was not traced.
 - Several striped connections compete as one on each path.
 - BBR on paths of under 1 ms and 30 Mbit/s gets 70 to 85%.
 - The first 80% takes 0.5 to 0.7 s at 10 ms, where one link takes 0.1. The likely cause is that CUBIC leaves slow start on the first path.
