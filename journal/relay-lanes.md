@@ -64,6 +64,21 @@ Choosing by each host's own round trip to its relays needs no race, but sees onl
 
 A pair leaves a relay when its hop has no working path, which takes 0.9 to 1.2 s in simulation. With 30 relayed peers the first version took 3.9 s.
 
+## Figures
+
+Three runs each on 32 cores. The later ones shared their machine, and rose as its other load fell, so they are lower bounds. No lab case has shown the 90% that was wanted.
+
+| Case | da8302b | aa1f4f9, 5 s | 1a8fe5a9, starved |
+|---|---|---|---|
+| `relay2`, % of capacity | 12 | 70 to 75 | 34, 41, 65 |
+| `relay60` | 12 | 52 to 58 | 39, 45, 75 |
+| `nats-random` | 12 | 58 to 67 | 34, 51, 67 |
+| `nats-init` | | | 39, 47, 67 |
+| `relay` on 32 cores, Gbit/s | 4.8 to 5.8 | 17 to 21 | |
+| `relay` on 6 cores, Gbit for each CPU-second | 3.6 to 3.8 | | 3.0 to 3.4. `ipsecmb` gained nothing on that AMD processor |
+
+At 1a8fe5a9 a relay on two cores had answered 6,301, 7,722 and 9,211 of 10,000 peers after 15 s, and had not settled after 30. The last run then needed 71% of a core, with no flow silent for over 1.01 s.
+
 ## Wrong guesses
 
 - Relayed transfers seemed to fill 6.1 to 6.6 long paths where direct ones filled 7.6. I blamed the hops' late lanes, and then their moves. In fact eight first windows overflowed the scene's 20 ms queue,
@@ -75,6 +90,8 @@ A pair leaves a relay when its hop has no working path, which takes 0.9 to 1.2 s
 - **A slower second hop can hold a long queue.** The relay's daemon keeps none, and the sender offers within 2% of what the hop carries. But behind a buffer of 500 ms, eight legs on two paths took each other for rivals, and kept 200 to 500 ms there. Direct lanes did the same, at 885ac1c.
 - **`relay-pings` is 1.3 to 1.7, down from 12.** A capture shows that a ping itself now costs none. The rest comes with no pings too: six punches every 5.5 s for the two hosts' standby paths, and their reports to the lighthouse.
   At 60 ms a reply comes too late to stand for a report, and a ping costs 2.4 in simulation.
+- **`lanelab chaos --duration 60s --path-mbit 20 --seed 428009477` failed twice** at 1a8fe5a9, on three cores that were nearly full. UDP between Laneways stalled for up to 7 s, and then 4.2.
+  In the second run, one Laneway's packets to a Nebula were also out of order on the wire, 142 times from a second after the routes changed. Neither was traced. Those two hosts have no NAT, and pairs that need no relay stalled too.
 - With seven paths of eight dead and two random-port NATs, 1 seed of 30 stalls for over 3 s.
 - A relay of da8302b can stall such a pair for as long as seven paths are dead, as it does with its own kind at the ends.
 - A pair with a Nebula at either end is one flow on each hop. ECN and DSCP do not cross a relay.
