@@ -209,7 +209,11 @@ func (w *Monitor) compareLinks(v View, target *path.Path, now mono.Time) {
 	default:
 		// Every link may share the loss, and tests alone are too few to show that in time.
 		both := f.answers < f.probes
-		for range min(1+int(w.current.RTT.Min/linkProbeGap), maxBurst) {
+		burst := min(1+int(w.current.RTT.Min/linkProbeGap), maxBurst)
+		if f.retry.Tries == 0 && f.answers >= firstProbes && !both { // only a link that has failed is watched for long enough to show bursts of loss
+			burst = maxBurst
+		}
+		for range burst {
 			w.probeTarget(v, target, 0, now)
 			if both && v.Budget.Spend(path.Handshake, 1, 0, now) {
 				w.do(w.prober.probe(w.current, 0, now))
