@@ -243,9 +243,14 @@ func (ps *Set) drawn(route underlay.Path) underlay.Path {
 	return route.ByHop(ps.Hops(route))
 }
 
-// Primaries returns the primary path, and its like by each next hop. A NAT or an ACL may admit no other ports.
-func (ps *Set) Primaries() []underlay.Path {
-	return append(ps.Primary.ByOtherHops(ps.Hops(ps.Primary)), ps.Primary)
+// ListenPaths returns the paths between the listen ports for a round of a search, as a NAT or an ACL may admit no others.
+// They are the primary path, its like by each next hop, and that of one of some other pairs, which take turns.
+func (ps *Set) ListenPaths(pairs []*Pair, round int) []underlay.Path {
+	routes := append(ps.Primary.ByOtherHops(ps.Hops(ps.Primary)), ps.Primary)
+	if others := slices.DeleteFunc(slices.Clone(pairs), func(pr *Pair) bool { return pr == ps.Pairs[0] }); len(others) > 0 && round > 1 {
+		routes = append(routes, others[round%len(others)].Route)
+	}
+	return routes
 }
 
 // WayBack returns the route of an answer to a message that came on a path.

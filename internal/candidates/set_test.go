@@ -44,6 +44,25 @@ func TestWhichOfferedAddressesMakePairs(t *testing.T) {
 	}
 }
 
+func TestASearchComesBackToTheListenPortsOfEachPair(t *testing.T) {
+	ps := newSet()
+	ps.Declare(4242, []wire.Address{{Addr: netip.MustParseAddr("192.0.2.1")}, {Addr: netip.MustParseAddr("192.0.2.2")}})
+	ps.Refresh(nil, mono.Start)
+	tries := map[netip.AddrPort]int{}
+	for round := range 6 {
+		for _, route := range ps.ListenPaths(ps.Pairs, round) {
+			if route.Port == 0 {
+				tries[route.Addr]++
+			}
+		}
+	}
+	for _, to := range []string{"198.51.100.1:4242", "192.0.2.1:4242", "192.0.2.2:4242"} {
+		if n := tries[netip.MustParseAddrPort(to)]; n < 2 {
+			t.Errorf("%s was tried %d times from the listen port", to, n)
+		}
+	}
+}
+
 func TestLearntPairsAreBoundedAndMakeRoom(t *testing.T) {
 	ps, now := newSet(), mono.Start
 	from := underlay.Path{Addr: netip.MustParseAddrPort("203.0.113.0:1")}

@@ -156,8 +156,8 @@ func (f *failover) Draw(n int, need path.Need, now mono.Time) (paths []*path.Pat
 	if len(fresh) == 0 { // so those that are held down must do
 		fresh = f.paths.Draw(pairs, n, f.sessions(now).Relaxed(), guess, nil, func(p *path.Path) bool { p.Reset(); return true })
 	}
-	for _, route := range f.paths.Primaries() {
-		if primary := f.paths.Get(route, guess); need <= path.Explore && !primary.InUse && f.pairs.affordable(primary, now) {
+	for _, route := range f.paths.ListenPaths(pairs, f.manager.Failover().Rounds) {
+		if primary := f.paths.Get(route, guess); need <= path.Explore && !primary.InUse && f.pairs.affordable(primary, now) && !slices.Contains(fresh, primary) {
 			fresh = append(fresh, primary) // which also shows the peer our address
 		}
 	}
