@@ -1,13 +1,15 @@
-# Seen once: a Nebula's tunnel followed a change of routes after 2.08 s
+# Fixed: a Nebula's tunnel followed a change of routes after over 2 s
 
-**How it showed.** `TestRoutingTableIsObeyed` failed once, on a machine with two to three runnable threads for each core. After a next hop was deleted, 66 datagrams left by the old link beyond the 2 s that are allowed. None was lost.
+**How it showed.** `TestRoutingTableIsObeyed` failed by chance on a crowded machine. After a next hop was deleted, datagrams left by the old link beyond the 2 s that are allowed. None was lost.
 
-**Not traced.** With the wait taken out of the test, the datagrams on the old link give the time that the move takes. On the same crowded machine:
+**Cause.** A cheaper link is probed until its loss is known. That took 173 probes, which left one at a time, at least 10 ms apart. Commit da8302b, which asks less of a link, moves in 0.3 to 0.4 s.
 
-| Build | Runs | Time to move |
+**Fix.** Once a link that has never failed has answered eight probes, the rest leave eight at a time.
+
+| Version | The test failed, eight at a time on two cores | |
 |---|---|---|
-| da8302b | 6 | 0.29 to 0.41 s |
-| With the peer's path record | 46 | 0.40 to 0.82 s |
+| One at a time | 35 of 64 | |
+| Bursts for every link, after 24 answers | 0 of 40 | A link that loses in bursts of 50 ms was taken again |
+| **Bursts for a link that has never failed** | 0 of 40 | |
 
-So the move is slower than it was: a cheaper link is now probed until its loss is known, and those probes go one after another. A Nebula that answers each in 30 ms would use up the limit.
-That is a guess. The other is that the look 10 ms after the event saw the old routes.
+**Wrong guess.** That the look 10 ms after the kernel's event saw the old routes.
