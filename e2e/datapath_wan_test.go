@@ -165,7 +165,7 @@ func TestAnInheritedDSCPPassesTheQueueAndKeepsOrder(t *testing.T) {
 	running.finish()
 	check(t, sink.Close())
 	<-done
-	if replays := b.drops("replay"); replays > phases*perPhase/20 { // a few are last datagrams, sent again
+	if replays := b.drops("replay") + b.drops("repeated"); replays > phases*perPhase/20 { // a few are last datagrams, sent again
 		t.Errorf("%d datagrams were taken for replays", replays)
 	}
 	plain, quick := traffic.Summarise(delays[0]), traffic.Summarise(delays[1])

@@ -80,7 +80,7 @@ func TestReplayedAndMovedPacketsAreDropped(t *testing.T) {
 		t.Fatalf("the load used only %d sessions", len(own))
 	}
 
-	const replay = "replay|too_old" // the load goes on, so a copy may fall behind the window
+	const replay = "replay|repeated|too_old" // the load goes on, so a copy may fall behind the window
 	nextLane := func(i int) lab.Datagram { return own[(i+1)%len(own)][0] }
 	otherPeer := func(i int) lab.Datagram { return others[i%len(others)][0] }
 	for _, change := range []struct {

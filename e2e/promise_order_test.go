@@ -200,7 +200,7 @@ func TestNoReplayDropsOnLanes40msApart(t *testing.T) {
 	a.awaitLanes(b)
 	time.Sleep(4 * time.Second)
 	load.finish().onceInOrder().losesAtMost(0.001)
-	if n := b.drops("replay") + b.drops("too_old"); n != 0 {
+	if n := b.drops("replay") + b.drops("repeated") + b.drops("too_old"); n != 0 {
 		t.Errorf("%d packets were dropped as replays", n)
 	}
 	counters, err := l.Counters(lab.Forward)

@@ -187,7 +187,7 @@ func TestUpgradeRemembersWhatWasDeliveredAndAllowed(t *testing.T) {
 	delivered := captured(capture.Stop(), b, wire.TypeLaneData)
 
 	a.upgrade()
-	a.dropsCounted("replayed after the upgrade", "replay|too_old", func() int { resend(t, b.Host, delivered); return len(delivered) })
+	a.dropsCounted("replayed after the upgrade", "replay|repeated|too_old", func() int { resend(t, b.Host, delivered); return len(delivered) })
 	serverSpeaks()
 }
 
