@@ -171,14 +171,23 @@ func (d *Daemon) ready() bool {
 }
 
 // Stop sends SIGTERM and waits. It is an error if the daemon fails or lingers.
+// The error has what it printed meanwhile, which for one that lingers includes its stacks.
 func (d *Daemon) Stop() error {
+	before := d.Log()
 	if err := d.signal(syscall.SIGTERM); err != nil {
 		return err
 	}
 	p := d.Process()
-	defer time.AfterFunc(stopTimeout, p.Kill).Stop()
-	if err := p.Wait(); err != nil {
-		return fmt.Errorf("the daemon of %s did not stop cleanly within %v: %w", d.Host.Name, stopTimeout, err)
+	quit := time.AfterFunc(stopTimeout, func() {
+		_ = p.Signal(syscall.SIGQUIT) // fails only if it has gone already
+		time.AfterFunc(time.Second, p.Kill)
+	})
+	err := p.Wait()
+	if !quit.Stop() {
+		err = cmp.Or(err, os.ErrDeadlineExceeded)
+	}
+	if err != nil {
+		return fmt.Errorf("the daemon of %s did not stop cleanly within %v: %w\n%s", d.Host.Name, stopTimeout, err, strings.TrimPrefix(d.Log(), before))
 	}
 	return nil
 }

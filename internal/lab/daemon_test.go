@@ -87,6 +87,26 @@ func TestDaemonLifeCycle(t *testing.T) {
 	}
 }
 
+func TestDaemonThatLingersIsAskedForItsStacks(t *testing.T) {
+	t.Parallel()
+	h, program := lab.ForTest(t, lab.Options{Hosts: 1}).Hosts[0], t.TempDir()+"/daemon"
+	install := exec.Command("sh", "-c", `cat >"$0" && chmod +x "$0"`, program)
+	install.Stdin = strings.NewReader(`#!/bin/sh
+trap '' TERM
+trap 'echo goroutine 1; exit 0' QUIT
+echo ready
+while sleep 0.1; do :; done`)
+	check(install.Run())
+	d := must(h.Prepare(lab.DaemonOptions{Binary: program}))
+	check(d.Launch())
+	for d.Running() && d.Log() == "" {
+		time.Sleep(time.Millisecond)
+	}
+	if err := d.Stop(); err == nil || !strings.Contains(err.Error(), "goroutine 1") {
+		t.Errorf("got %v, want an error with the stacks", err)
+	}
+}
+
 // The wrapper ends its first run as Nebula does when the kernel is slow.
 func TestNebulaThatGivesUpOnItsIPv6AddressIsStartedAgain(t *testing.T) {
 	t.Parallel()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"laneway/internal/api"
@@ -148,8 +149,15 @@ func (c census) casualties(before census, host string, born births) (found []str
 
 // dismiss stops the peers in good order, and lists what the hub keeps of them.
 func (f *fleet) dismiss(ctx context.Context) (orphans []string) {
-	if err := each(ctx, f.peers, func(_ int, p node) error { return p.Stop() }); err != nil {
-		return []string{err.Error()}
+	var failed atomic.Int32
+	if err := each(ctx, f.peers, func(_ int, p node) error {
+		err := p.Stop()
+		if err != nil {
+			failed.Add(1)
+		}
+		return err
+	}); err != nil {
+		return []string{fmt.Sprintf("%d of %d peers failed to stop: %v", failed.Load(), len(f.peers), err)}
 	}
 	for start := time.Now(); f.hub.ours; traffic.Sleep(ctx, poll) {
 		status, err := f.hub.query(ctx, api.Query{})
