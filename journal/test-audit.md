@@ -384,7 +384,7 @@ Those that were deleted ran 0.1.0 or b7a7fb0, or imitated their handover. These 
 
 ## Windows by default
 
-These were listed by the model that changed them, and are still to be checked by another.
+These were listed by the model that changed them. The next section has the verdicts of another.
 
 | Test | Change |
 |---|---|
@@ -395,3 +395,36 @@ These were listed by the model that changed them, and are still to be checked by
 | `TestSlowFlowsLeaveALossyPathAndStayOffIt` | The same limits. It knows flows by their length, so it now leaves out chunks and Acks |
 | `TestTransferResumesInTimeAfterALongerOutage` | Between Laneways its expected failure need not show: one seed of three resumed in time |
 | `TestOnlyOldRepairsThatWouldSwampALegAreGivenUp`, `TestNoPacketOutlivesTheLifetimeOnAPathThatOnlyTrickles` | **Changed by [design](slower-failover.md):** an old stream that advances now lasts until its flow's next packet. `TestANewPacketPassesAStreamsVeryOldOnes`, `TestAStreamEndsOnlyOnceItHasStoppedAdvancing`, `TestASecondRetryPassesAStreamsOldPackets` and `TestTransfersFailOverToMuchSlowerPaths` follow them |
+
+## Windows, striping, relay lanes, NATs and busy hubs
+
+A model that wrote none of them read each hunk of the tests and of `lab/chaos` that removes a line, since 48e3a53. It ran none. These now ask for less:
+
+| Change | What is lost |
+|---|---|
+| `TestAStreamEndsOnlyOnceItHasStoppedAdvancing` replaces `TestNoPacketOutlivesTheLifetimeOnAPathThatOnlyTrickles`. `TestOnlyOldRepairsThatWouldSwampALegAreGivenUp` is deleted | **Reversed by design.** A stream that trickles had to be given up, and now must not be. The test bounds only a silent one |
+| `TestBusyServersClientsLeaveFaultyPaths`, which is new, was then changed | **A fault test was loosened.** Every transfer had to be off the faulty paths at 3 s. Now one that left for a moment and came back passes. The limit on stalls stands. It should also bound the time spent there afterwards |
+| `TestDialIsNarrowWhileTheLighthouseAnswersAndNoPathIsKnownDead` has a Nebula lighthouse | **Narrower by design.** Its limit of 16 copies no longer holds with a Laneway lighthouse |
+| `TestTransferResumesInTimeAfterALongerOutage` | The limit is the same, but between Laneways it can no longer fail on that limit, nor show that the bug has gone |
+| Two new tests in `sim/stripe_test.go`, at `0aff830` | **Loosened with no reason given:** from over 5 paths filled to over 3, and from pinned for half of the time to a third |
+| `TestTuningOneJobOnManyLanes` | It follows the manual's new recipe, so MPTCP, parallel rsync and ranged HTTP are not run. It then went from 10 to 40 Mbit/s so that the verdict comes sooner, and reloads by a signal, not by the manual's command |
+| `TestReplayedAndMovedPacketsAreDropped` and `TestUpgradeRemembersWhatWasDeliveredAndAllowed` accept `repeated` | Copies must still be dropped and counted. But an attacker's copy of a TCP segment on a lane now counts as the peer's own repeat, so `replay` does not show it |
+| `TestAHostWithManyPeersChecksThemInTurn` | It allows 8 more look-ups in a check. That is still a constant |
+| `TestStreamsOutliveFaults` | Its precondition, that some transfer is a stream, may hold at any of several moments. The faults and limits stand, and each now also runs striped |
+| `TestHardeningARelayForwardsAReplayedFrameOnce` | It replays lane frames, and no longer Nebula's kind |
+| `TestNeitherSideOfASharedPathStarves` | Its new long paths leave others 60%, not 80%, and are 85% used, not 90%. The old cases are stricter: our share must be 60%, not 30% |
+
+| Change | Is it as strict? |
+|---|---|
+| `TestDownloadThroughANATNeverMissesAPath` is deleted | Yes: it could not fail, and `TestDownloadThroughANATFindsEveryPath` asserts the same. But its seed, 23, was dropped where it could have become an assertion |
+| `isHello`; `TestResentTailWaitsForWhatItHasPassed` | Yes. The Hello is longer, and the one drop has a new name |
+| `TestNoReplayDropsOnLanes40msApart` and others that limit replays add `repeated` | Yes. Without it they would have been looser |
+| `TestTransfersGiveWayToCalls` replaces `TestTransfersGiveWayOnlyIfAsked` | Yes: the same 15 ms, with no setting. The tests of shedding and early pacing went with their code |
+| `TestVerdictOnLightLossOverALongPath` | Yes, with windows off, as they were before |
+| `TestSlowFlowsLeaveALossyPathAndStayOffIt` | Yes. What it leaves out cannot carry UDP |
+| `TestSuperPacketsKeepTheirUsualSizeWhileTheHostForwards`, `TestForwardedTrafficKeepsItsOffloads` | Yes. The size is now constant, so only the wait for its change has gone |
+| `TestFramesThatFitNoPathLeaveADeadOne` replaces `TestFragmentedFramesLeaveADeadPath` | Stricter, like the other expected failures that became assertions |
+| `TestNATThatCannotBePunchedHasLanesThroughALanewayRelay` replaces `TestNATThatCannotBePunchedLeavesTheBaseAndAReason` | Yes, for the new behaviour. The limits on order, stalls and loss stand |
+| `TestJoinedHostsAreRelayedByTheLighthouse` replaces `TestPolicyNamesARelay` | Yes, for the new default. It no longer names a relay in the rules, as the tests of `fleetcmd` still do |
+| `TestBBRFillsPathsOfUnequalLength` | Stricter: a median of 90% again |
+| `lab/chaos` | Yes. It knows lane frames, some hosts stripe, and it excuses nothing new |
