@@ -204,7 +204,7 @@ func (f *failover) act(a path.Action, now mono.Time) {
 			f.puncher.openForSearch(now)
 		}
 	case path.Unreachable:
-		if now.Sub(f.senderWatch.listener.Sought) < giveUp { // so it is alive, and one direction may still work
+		if sought := f.senderWatch.listener.Sought; now.Sub(sought) < giveUp && f.manager.SilentSince(sought) { // so it is alive, and one direction may still work
 			f.puncher.askToOpen(min(f.paths.Requested()+2*batchLanes, maxOutagePaths), true, now)
 		}
 		if f.senderWatch.listening() {
