@@ -161,13 +161,13 @@ func (d *Daemon) ready() bool {
 	}
 	name, _ := d.options.Settings["tun.dev"].(string)
 	device := []byte(cmp.Or(name, TUN))
-	if awaitsIPv6(string(device), table) {
-		return false
-	}
+	routes := "route"
 	if networks := d.options.Cert.Networks; len(networks) > 0 && len(only4(networks)) == 0 {
-		return bytes.Contains(table("ipv6_route"), device)
+		routes = "ipv6_route"
 	}
-	return bytes.Contains(table("route"), device)
+	routed := func() bool { return bytes.Contains(table(routes), device) }
+	// A device that comes or goes between two reads would seem to have a route, and no address to wait for.
+	return routed() && !awaitsIPv6(string(device), table) && routed()
 }
 
 // Stop sends SIGTERM and waits. It is an error if the daemon fails or lingers.
