@@ -226,9 +226,11 @@ linters:
       - std-error-handling
     rules:
       - {path: internal/mesh/(hostmap|nebula)/, text: use Move}
-      # These still have retired words, or mean a home directory, key or address.
-      - {path: '^(e2e|packaging|internal/(cli|handover|lab|lanes|offload|plane))/', text: '(?i)retired|`(doubt|home|rehome|mend)'}
-      - {path: internal/mesh/wiring.go, text: Rehome}
+      # Session.Home is a name in the released handover format, and "home address" is Mobile IPv6's term.
+      - {path: internal/plane/inherit.go, text: Home}
+      - {path: internal/handover/state.go, text: Home}
+      - {path: internal/offload/virtio.go, text: home}
+      - {source: XDG_CACHE_HOME, linters: [misspell]}
 
 formatters:
   enable:

@@ -100,7 +100,7 @@ func TestReloadOfABrokenFileChangesNothing(t *testing.T) {
 	check(t, a.Configure(lab.Settings{"firewall.inbound": nil, "pki.blocklist": b.Identity.Fingerprints}))
 	a.command(0, "reload")
 	if a.hasProblem("config") || len(a.status().Peers) > 0 {
-		t.Error("the mended file did not clear the problem and end the blocklisted tunnel")
+		t.Error("the repaired file did not clear the problem and end the blocklisted tunnel")
 	}
 }
 
@@ -153,7 +153,7 @@ func TestReloadAppliesWhatItReports(t *testing.T) {
 	}
 }
 
-func TestWhatTheKernelTurnsDownStaysAProblemUntilAReloadMendsIt(t *testing.T) {
+func TestWhatTheKernelTurnsDownStaysAProblemUntilAReloadFixesIt(t *testing.T) {
 	t.Parallel()
 	o := software(t, ours)
 	o.Settings = lab.Settings{"stats.type": "prometheus", "stats.path": "/metrics", "stats.listen": "192.0.2.99:9100"}

@@ -37,7 +37,7 @@ func partition(d time.Duration) func(*testing.T, *lab.Lab, node) {
 	}
 }
 
-// Only one end sends, so the other cannot mend the tunnel by wanting it.
+// Only one end sends, so the other cannot repair the tunnel by wanting it.
 func TestTrafficResumesAfterAHostFault(t *testing.T) {
 	t.Parallel()
 	const sender, receiver, old, latest = 0, 1, "1.6.1", binaries.Latest
@@ -80,7 +80,7 @@ func TestTrafficResumesAfterAHostFault(t *testing.T) {
 			time.Sleep(time.Second)
 			c.fault(t, l, []node{a, b}[c.victim])
 			t.Logf("answered again after %v", a.reach(b, recovery))
-			mended := time.Now()
+			repaired := time.Now()
 			if isOurs(a) && isOurs(b) {
 				// The open connections may be backing off, and lanes need a load.
 				fresh := startLoad(t, a.v4(), b.v4(), modestTCP, traffic.UDPOptions{})
@@ -90,7 +90,7 @@ func TestTrafficResumesAfterAHostFault(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			if load.finish(); c.to == ours && isOurs(b) {
 				if c.from != ours || !isOurs(a) {
-					load.forgiveBacklog(mended)
+					load.forgiveBacklog(repaired)
 				}
 				load.onceInOrder()
 			}

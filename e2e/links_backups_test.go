@@ -164,7 +164,7 @@ func TestTheFirstOfTwoLinksThatWereLeftIsStillTriedOften(t *testing.T) {
 	}))
 }
 
-// slowReturn mends a link between the trials of one that has never answered, which come after 6 and 14 s.
+// slowReturn repairs a link between the trials of one that has never answered, which come after 6 and 14 s.
 func slowReturn(t *testing.T, links lab.HostOptions, onBackup func(a, b node)) error {
 	a, b := linked{a: links, b: oneLink}.start(t)
 	a.reach(b, patience)
@@ -175,9 +175,9 @@ func slowReturn(t *testing.T, links lab.HostOptions, onBackup func(a, b node)) e
 	onBackup(a, b)
 	time.Sleep(7 * time.Second)
 	check(t, a.shell("nft delete table ip dead"))
-	mended := time.Now()
-	if a.awaitSendingBy(0); time.Since(mended) > 5*time.Second {
-		return fmt.Errorf("the return took %v", time.Since(mended))
+	repaired := time.Now()
+	if a.awaitSendingBy(0); time.Since(repaired) > 5*time.Second {
+		return fmt.Errorf("the return took %v", time.Since(repaired))
 	}
 	return nil
 }

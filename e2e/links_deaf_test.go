@@ -58,7 +58,7 @@ func TestPeerStaysOffALinkThatOnlySends(t *testing.T) {
 	eventually(t, patience, func() error {
 		a.command(0, "ping", "--count", "1", b.Host.Overlay.String())
 		if moves := b.tunnelMoves(); !strings.Contains(moves[len(moves)-1], a.Host.Endpoint().String()) {
-			return fmt.Errorf("the peer has not returned to the mended link: %s", moves[len(moves)-1])
+			return fmt.Errorf("the peer has not returned to the repaired link: %s", moves[len(moves)-1])
 		}
 		return nil
 	})

@@ -133,7 +133,7 @@ func TestAnUnnumberedLinkOfAWorseMetricIsABackup(t *testing.T) {
 	})
 }
 
-func TestWithdrawingANextHopLosesNothingToNebulaOnceTheOtherHasMended(t *testing.T) {
+func TestWithdrawingANextHopLosesNothingToNebulaOnceTheOtherHasRecovered(t *testing.T) {
 	t.Parallel()
 	check(t, lossToAWithdrawnHop(t, binaries.Latest, node.awaitSentShare))
 }
@@ -165,7 +165,7 @@ func TestWithdrawingTheNextHopOfAHeldPathLosesNothing(t *testing.T) {
 	knownbug.Sometimes(t, "withdrawn-hop-loses", lossToAWithdrawnHop(t, ours, func(node, float64) {}))
 }
 
-// lossToAWithdrawnHop has the kernel's next hop die and mend, and then withdraws the other. wait is given the number of the kernel's link.
+// lossToAWithdrawnHop has the kernel's next hop die and repair, and then withdraws the other. wait is given the number of the kernel's link.
 func lossToAWithdrawnHop(t *testing.T, version string, wait func(a node, kernels float64)) error {
 	a, b := shape{a: equalPair, onA: twoHops}.start(t, ours, version)
 	a.reach(b, patience)

@@ -62,9 +62,9 @@ func TestQuickStartWithTheUnitsCapabilities(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = remove() })
-	homes := []string{filepath.Join(root, "alpha"), filepath.Join(root, "beta")}
+	dirs := []string{filepath.Join(root, "alpha"), filepath.Join(root, "beta")}
 	program := filepath.Join(root, "laneway") // where an ordinary user can reach it
-	if err := errors.Join(os.Chmod(root, 0o755), os.Mkdir(homes[0], 0o700), os.Mkdir(homes[1], 0o700),
+	if err := errors.Join(os.Chmod(root, 0o755), os.Mkdir(dirs[0], 0o700), os.Mkdir(dirs[1], 0o700),
 		os.WriteFile(program, []byte(read(t, binary)), 0o755)); err != nil {
 		t.Fatal(err)
 	}
@@ -72,16 +72,16 @@ func TestQuickStartWithTheUnitsCapabilities(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 
-	here := strings.NewReplacer("192.0.2.1", l.Hosts[0].Underlay4().String(), "laneway ", program+" ", "scp ", "cp ", "beta:", homes[1], " &", "")
+	here := strings.NewReplacer("192.0.2.1", l.Hosts[0].Underlay4().String(), "laneway ", program+" ", "scp ", "cp ", "beta:", dirs[1], " &", "")
 	pinged := false
 	for i, lines := range quickStart(t) {
 		for _, line := range lines {
 			run := func(args ...string) (string, error) {
-				return l.Hosts[i].Run(ctx, "env", append([]string{"-C", homes[i]}, args...)...)
+				return l.Hosts[i].Run(ctx, "env", append([]string{"-C", dirs[i]}, args...)...)
 			}
 			switch args := strings.Fields(here.Replace(line)); args[0] {
 			case "sudo":
-				startAsService(t, l.Hosts[i], homes[i], args[1:])
+				startAsService(t, l.Hosts[i], dirs[i], args[1:])
 			case "ping":
 				// A person would wait for the daemon before typing the next command.
 				for _, err = run("ping", "-c1", "-W1", args[1]); err != nil && ctx.Err() == nil; _, err = run("ping", "-c1", "-W1", args[1]) {
@@ -95,22 +95,22 @@ func TestQuickStartWithTheUnitsCapabilities(t *testing.T) {
 			}
 		}
 	}
-	for _, home := range homes {
-		if log := read(t, filepath.Join(home, "log")); !pinged || strings.Contains(log, "not permitted") {
-			t.Errorf("ping answered: %v; the log of %s:\n%s", pinged, filepath.Base(home), log)
+	for _, dir := range dirs {
+		if log := read(t, filepath.Join(dir, "log")); !pinged || strings.Contains(log, "not permitted") {
+			t.Errorf("ping answered: %v; the log of %s:\n%s", pinged, filepath.Base(dir), log)
 		}
 	}
 }
 
-func startAsService(t *testing.T, h *lab.Host, home string, args []string) {
+func startAsService(t *testing.T, h *lab.Host, dir string, args []string) {
 	t.Helper()
-	log, err := os.Create(filepath.Join(home, "log"))
+	log, err := os.Create(filepath.Join(dir, "log"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer log.Close()
 	cmd := exec.CommandContext(t.Context(), "unshare", append([]string{"--mount", "sh", "-c", asTheService, "sh"}, args...)...)
-	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.Env = home, log, log, append(os.Environ(), "CAPS="+unitCapabilities(t))
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.Env = dir, log, log, append(os.Environ(), "CAPS="+unitCapabilities(t))
 	if _, err := h.Spawn(cmd, lab.Limits{}); err != nil {
 		t.Fatal(err)
 	}

@@ -23,7 +23,7 @@ import (
 const (
 	// The alternate screen, with no cursor, and no wrapping when a name has wide characters.
 	enterScreen = "\x1b[?1049h\x1b[?25l\x1b[?7l"
-	home        = "\x1b[H"
+	topLeft     = "\x1b[H"
 	eraseLine   = "\x1b[K"
 	leaveScreen = "\x1b[?7h\x1b[?25h\x1b[?1049l"
 )
@@ -134,7 +134,7 @@ func watch(ctx context.Context, out io.Writer, interval time.Duration, fetch fun
 		view.draw(p)
 		screen := make([]string, p.height)
 		copy(screen, p.lines)
-		fmt.Fprint(out, home+eraseLine+strings.Join(screen, "\r\n"+eraseLine))
+		fmt.Fprint(out, topLeft+eraseLine+strings.Join(screen, "\r\n"+eraseLine))
 		select {
 		case <-ctx.Done():
 			return nil

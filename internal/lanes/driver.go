@@ -142,10 +142,10 @@ func (k *driver) tick(now mono.Time) {
 		if !l.isFull(now) {
 			clean += l.recentSent * float64(slowInterval) / float64(2*l.memory())
 		}
-		if l.judgeLastLeg(now); l.doubts {
+		if l.judgeLastLeg(now); l.tailsDue {
 			p := cmp.Or(l.path, k.base())
-			l.doubts, awaiting = l.RepeatTail(p.Route, p.RTT.PTO(), now), true
-			k.busy = k.busy || l.doubts
+			l.tailsDue, awaiting = l.RepeatTail(p.Route, p.RTT.PTO(), now), true
+			k.busy = k.busy || l.tailsDue
 		}
 		if l.path != nil {
 			k.failover.check(l, now)

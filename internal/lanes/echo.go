@@ -60,12 +60,12 @@ func (e *echoes) latest(n int) []wire.Echo { return e.heard[max(0, len(e.heard)-
 
 // take returns what to send now. Some are repeats, or the peer would blame its own paths for an answer that was lost on ours.
 // If it hears nothing, or our own path may have failed, all that are kept are repeated, and also by the way back.
-func (e *echoes) take(doubt bool) (answers []wire.Echo, back []plane.Path) {
+func (e *echoes) take(suspect bool) (answers []wire.Echo, back []plane.Path) {
 	if e.owed == 0 {
 		e.asked = false
 		return nil, nil
 	}
-	if e.urgent || doubt {
+	if e.urgent || suspect {
 		e.repeat, back = wire.MaxEchoes, []plane.Path{e.back}
 	}
 	answers = e.latest(max(e.owed, min(e.owed+e.repeat, wire.MaxEchoes)))

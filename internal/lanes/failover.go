@@ -224,7 +224,7 @@ func (f *failover) recovered(l *lane, since, now mono.Time) {
 	l.Resend(l.path.Route, l.settled, now)
 	if l.path.Answered >= since {
 		l.recentSent, l.recentLost = l.recentSent+1, l.recentLost+1
-		l.doubt()
+		l.suspectTails()
 	}
 	l.settled, l.markedAt, l.dropped = l.sentAtSearch, 0, true
 	f.stir(now)

@@ -36,8 +36,8 @@ type lane struct {
 
 	// classMoves spaces out the moves that a dropped class calls for.
 	classMoves path.Backoff
-	// doubts says that it has tails to repeat.
-	doubts bool
+	// tailsDue says that it has tails to repeat.
+	tailsDue bool
 
 	legState
 	// reached and count are the datagrams, over all legs, that the last report covered and found received.
@@ -71,7 +71,7 @@ type lane struct {
 // legState starts afresh with each leg.
 type legState struct {
 	acked uint32 // as last reported
-	// settled is how many datagrams are acknowledged or written off, and doubted how many were out at the last probe.
+	// settled is how many datagrams are acknowledged or written off, and sentAtSearch how many were out at the last probe.
 	settled, sentAtSearch uint64
 	unacked               sendTimes
 	// The round trip is timed from markedAt until the first mark datagrams are reported.
@@ -157,14 +157,14 @@ func (l *lane) settle(n uint64) {
 	l.path.Acked()
 }
 
-// doubt has the tails repeated that no report has covered yet.
-func (l *lane) doubt() { l.doubts = l.Doubt(uint64(l.acked)) || l.doubts }
+// suspectTails has the tails repeated that no report has covered yet.
+func (l *lane) suspectTails() { l.tailsDue = l.SuspectTails(uint64(l.acked)) || l.tailsDue }
 
 // judgeLastLeg has that leg's tails repeated if it lost data.
 func (l *lane) judgeLastLeg(now mono.Time) {
 	if last := l.lastLeg; last != nil && now >= last.due {
 		ended := l.reached + uint32(max(0, int32(uint32(l.Sent().Before)-l.reached)))
-		l.doubts, l.lastLeg = l.doubts || int32(ended-l.count-l.presumed-last.missing) > 0, nil
+		l.tailsDue, l.lastLeg = l.tailsDue || int32(ended-l.count-l.presumed-last.missing) > 0, nil
 	}
 }
 
@@ -221,7 +221,7 @@ func (l *lane) progress(p wire.Progress, fullSize int, delay time.Duration, now 
 	covered := reached - l.reached
 	arrived = min(p.Count-l.count, covered)
 	if arrived < covered {
-		l.doubt()
+		l.suspectTails()
 	}
 	recent := covered - min(l.lostTail, covered-arrived) // the rest were lost before a pause
 	l.lostTail = 0

@@ -84,8 +84,8 @@ type Options struct {
 	UpdateLighthouses func(mono.Time)
 	// PathFailed is told of each path that has proved dead.
 	PathFailed func(mono.Time)
-	// Rehome is called to make a route that works the tunnel's primary path.
-	Rehome func(*plane.Tunnel, plane.Path, mono.Time)
+	// Migrate is called to make a route that works the tunnel's primary path.
+	Migrate func(*plane.Tunnel, plane.Path, mono.Time)
 	// Remotes returns the addresses that others give for a tunnel's peer.
 	Remotes func(*plane.Tunnel) []netip.AddrPort
 	// Signalled takes a message for package rendezvous, and ScanNear has that open our NAT to the ports around a peer's.

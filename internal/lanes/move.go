@@ -35,11 +35,11 @@ func (en *env) migrate(l *lane, to *path.Path, why string, drain time.Duration, 
 	// No report will cover the rest of the old leg. A host that has lost a link moves before any timeout shows that.
 	next := legState{lastLeg: l.lastLeg}
 	if l.path != nil && (!l.working(now) || l.loss() > fullLoss || why == reasonRoamed || why == reasonRerouted) {
-		l.doubt()
-	} else if l.outstanding() > 0 && l.Doubt(uint64(l.acked)) && next.lastLeg == nil {
+		l.suspectTails()
+	} else if l.outstanding() > 0 && l.SuspectTails(uint64(l.acked)) && next.lastLeg == nil {
 		next.lastLeg = &lastLeg{due: now.Add(l.path.RTT.PTO() + path.ReportInterval + en.delay.allowed()), missing: l.reached - l.count}
 	}
-	if l.doubts || next.lastLeg != nil {
+	if l.tailsDue || next.lastLeg != nil {
 		en.stir(now)
 	}
 	if to == nil {

@@ -163,9 +163,9 @@ func (pc *pairChooser) reviewPairs(moving bool, now mono.Time) {
 	// The primary path is what a lighthouse hands out, and what keeps a NAT open.
 	primary, used := ps.Pairs[0], ps.PairOf(pc.base().Route)
 	if used != nil && used != primary && used.Answering() && (primary.Silent(now) || ps.Cost(primary) > ps.Cost(used)) {
-		pc.host.Rehome(pc.tunnel, used.Route, now)
+		pc.host.Migrate(pc.tunnel, used.Route, now)
 	} else if used == primary && ps.Surcharge(ps.Primary) > 0 && ps.Surcharge(pc.base().Route) == 0 {
-		pc.host.Rehome(pc.tunnel, pc.host.Links.ByBestHop(ps.Primary), now)
+		pc.host.Migrate(pc.tunnel, pc.host.Links.ByBestHop(ps.Primary), now)
 	}
 }
 

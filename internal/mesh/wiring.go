@@ -88,7 +88,7 @@ func (m *Mesh) newLanes(o Options, budget *path.Budget) *lanes.Manager {
 			}
 			return m.self.Config.Tun.MTU
 		},
-		Rehome: func(pt *plane.Tunnel, to plane.Path, now mono.Time) {
+		Migrate: func(pt *plane.Tunnel, to plane.Path, now mono.Time) {
 			if t := m.table.Find(pt); t != nil {
 				m.roaming.migrate(t, to, hostmap.Forced, "its lanes have left that link", now)
 			}

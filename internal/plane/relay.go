@@ -148,7 +148,7 @@ func (p *Plane) deadEnd(d *datagram, entry wire.Index, now mono.Time) {
 	d.rx.lane.tunnel.dropData(DropNoRelay, 1, now)
 	e := Event{Kind: EventUnknownIndex, Header: d.Header, From: d.from}
 	e.Header.Index = entry
-	// Data is spaced by its own index, or a stream would hide the handshake that mends the way.
+	// Data is spaced by its own index, or a stream would hide the handshake that repairs the way.
 	if e.readFrame(d.body) && p.mayReport(cmp.Or(e.Framed, entry), now) {
 		p.notify(e)
 	}

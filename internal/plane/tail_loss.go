@@ -235,8 +235,8 @@ func (l *Lane) Resend(path Path, from uint64, now mono.Time) {
 	}
 }
 
-// Doubt marks those same tails for RepeatTail, and reports whether there are any.
-func (l *Lane) Doubt(from uint64) (found bool) {
+// SuspectTails marks those same tails for RepeatTail, and reports whether there are any.
+func (l *Lane) SuspectTails(from uint64) (found bool) {
 	leg, ts := l.tx.Load(), &l.tunnel.peer.tails
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
@@ -254,7 +254,7 @@ func (k *tail) follows(leg *sender, seq uint64) bool {
 	return k.leg == leg && (k.seq >= seq || len(classes) > 0) || slices.Contains(classes, k.leg)
 }
 
-// RepeatTail is called at each report interval after Doubt, until it reports that no more copies are to come. A report
+// RepeatTail is called at each report interval after SuspectTails, until it reports that no more copies are to come. A report
 // does not say which datagram was lost, but a flow that has been answered sends again, which replaces its tail. Nor can
 // a sender tell when the fault has ended, as that may lie beyond a relay. So a marked tail of any of the lane's legs
 // goes again for as long as it lives, with back-off. The most overdue goes in each call, as a full queue has little room.

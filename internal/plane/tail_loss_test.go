@@ -89,7 +89,7 @@ func TestFailoverResendsOnlyTheEndOfEachPostIdleFlow(t *testing.T) {
 	})
 }
 
-// repeats returns the copies that a's base makes of its doubted tails, by port 1.
+// repeats returns the copies that a's base makes of its suspect tails, by port 1.
 func (p *pair) repeats() (copies []datagram) {
 	const timeout = 50 * ms
 	for more := true; more; copies = append(copies, p.w.take(1)...) {
@@ -104,12 +104,12 @@ func TestATailThatMayBeLostIsRepeatedWithBackOff(t *testing.T) {
 		play   func(*connection, *plane.Lane)
 		copies int
 	}{
-		"a loss":                  {func(_ *connection, l *plane.Lane) { l.Doubt(0) }, 7},
+		"a loss":                  {func(_ *connection, l *plane.Lane) { l.SuspectTails(0) }, 7},
 		"no loss":                 {func(*connection, *plane.Lane) {}, 0},
-		"a later loss":            {func(_ *connection, l *plane.Lane) { l.Doubt(l.Sent().Datagrams) }, 0},
-		"a late report":           {func(c *connection, l *plane.Lane) { c.w.pass(time.Second); l.Doubt(0) }, 3},
-		"a flow that sends again": {func(c *connection, l *plane.Lane) { l.Doubt(0); c.send(100) }, 0},
-		"a lane that moves":       {func(c *connection, l *plane.Lane) { l.Doubt(0); l.Steer(c.b.via(5), 0) }, 7},
+		"a later loss":            {func(_ *connection, l *plane.Lane) { l.SuspectTails(l.Sent().Datagrams) }, 0},
+		"a late report":           {func(c *connection, l *plane.Lane) { c.w.pass(time.Second); l.SuspectTails(0) }, 3},
+		"a flow that sends again": {func(c *connection, l *plane.Lane) { l.SuspectTails(0); c.send(100) }, 0},
+		"a lane that moves":       {func(c *connection, l *plane.Lane) { l.SuspectTails(0); l.Steer(c.b.via(5), 0) }, 7},
 	} {
 		w, p := newPair(t, true)
 		flow := &connection{pair: p, port: 1}
@@ -133,7 +133,7 @@ func TestATailThatMayBeLostOutlastsManyNewFlows(t *testing.T) {
 	w, p := newPair(t, true)
 	(&connection{pair: p, port: 1}).send(100)
 	w.take()
-	p.ab.Base().Doubt(0)
+	p.ab.Base().SuspectTails(0)
 	for port := range uint16(50) {
 		(&connection{pair: p, port: 2 + port}).send(100)
 	}
@@ -303,7 +303,7 @@ func TestLastSegmentArrivesWholeAndOnceAtAnyPathMTU(t *testing.T) {
 		p.ab.SetMTU(mtus.Draw(rt, "first MTU"))
 		send(1)
 		w.arrive(slices.DeleteFunc(w.take(), func(datagram) bool { return rapid.Bool().Draw(rt, "lost") })...)
-		p.ab.Base().Doubt(0)
+		p.ab.Base().SuspectTails(0)
 		mtu := mtus.Draw(rt, "later MTU")
 		p.ab.SetMTU(mtu)
 		send(2)

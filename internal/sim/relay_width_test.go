@@ -243,7 +243,7 @@ func TestRelayedPairLosesNothingAsItStopsFragmenting(t *testing.T) {
 	})
 }
 
-func TestHopLeavesANarrowPathOnceOthersHaveMended(t *testing.T) {
+func TestHopLeavesANarrowPathOnceOthersHaveRecovered(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		a, b, hub := s.addRelayedPair()
 		a.Nebula = true

@@ -17,4 +17,4 @@ if the length has ever passed. Frames that the kernel fragments never have, so t
 
 **Failed attempt.** A small round each second, from what the budget can spare, sent nothing: a relay's routine checks keep its budget below that mark.
 
-**Test.** `TestHopLeavesANarrowPathOnceOthersHaveMended`, in `internal/sim`, failed on 20 seeds of 20 before the first fix. It took 13 s before the second, and now passes 30 seeds within 3 s.
+**Test.** `TestHopLeavesANarrowPathOnceOthersHaveRecovered`, in `internal/sim`, failed on 20 seeds of 20 before the first fix. It took 13 s before the second, and now passes 30 seeds within 3 s.

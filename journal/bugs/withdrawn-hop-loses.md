@@ -22,4 +22,4 @@ A path is always held on a host with several numbered links, which lost 90 ms to
 No fix is possible short of a look-up with each send, as the kernel announces a change only after making it. Raising the route's metric first leaves the link a route, and lost nothing.
 
 **Tests.** `TestWithdrawingTheNextHopOfAHeldPathLosesNothing` is an expected failure. `TestLanesDoNotLeaveASoundNextHopForALossyOne` failed 3 runs of 3 with the attempt.
-`TestWithdrawingANextHopLosesNothingToNebulaOnceTheOtherHasMended` has the half that holds.
+`TestWithdrawingANextHopLosesNothingToNebulaOnceTheOtherHasRecovered` has the half that holds.

@@ -47,8 +47,8 @@ func (t *trial) review(results ...*traffic.BulkResult) (bytes int64) {
 	return bytes
 }
 
-// A fault breaks something a quarter of the way through the trial, and returns how to mend it.
-type fault func(*trial) (mend func() error, err error)
+// A fault breaks something a quarter of the way through the trial, and returns how to repair it.
+type fault func(*trial) (repair func() error, err error)
 
 func busiestPath(d lab.Direction) fault {
 	return func(t *trial) (func() error, error) {
@@ -79,16 +79,16 @@ func firstLink(f lab.Failure) fault {
 	}
 }
 
-// inflict keeps a fault until the trial's end, when the transfers may need it mended to finish.
+// inflict keeps a fault until the trial's end, when the transfers may need it repaired to finish.
 func (t *trial) inflict(ctx context.Context, g *errgroup.Group, f fault) {
 	end := time.Now().Add(t.duration)
 	g.Go(func() error {
-		mend, err := f(t)
+		repair, err := f(t)
 		if err != nil {
 			return err
 		}
 		traffic.Sleep(ctx, time.Until(end))
-		return mend()
+		return repair()
 	})
 }
 

@@ -46,7 +46,7 @@ func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 			}
 		}
 	}
-	// Paths whose delays differ let a move reorder a quick flow on the wire, and a Nebula host does not mend that.
+	// Paths whose delays differ let a move reorder a quick flow on the wire, and a Nebula host does not repair that.
 	if quick := (traffic.UDPOptions{Rate: 1000, Sizes: []int{64}, Seed: r.Seed}); r.RoundTrip > 0 {
 		group.Go(func() error { return r.steadyUDP(ctx, hosts[2], hosts[1], quick) })
 	}

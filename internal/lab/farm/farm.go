@@ -162,11 +162,11 @@ func Draw(r *rand.Rand) *Farm {
 	}
 	popular := rand.NewZipf(r, 1.1, 1, uint64(servers-1))
 	for wanted := int(float64(paths*min(serverLeaves, clientLeaves)) * Between(r, 0.7, 2.5)); len(f.Connections) < wanted || len(f.Hosts) < servers+2; {
-		client, home, lasts := len(f.Hosts), int(popular.Uint64()), r.Float64() < lasting
+		client, usual, lasts := len(f.Hosts), int(popular.Uint64()), r.Float64() < lasting
 		f.Hosts = append(f.Hosts, Host{Leaf: serverLeaves + client%clientLeaves, Nebula: r.Float64() < nebulas})
 		start := time.Duration(r.Int64N(int64(2 * time.Second)))
 		for range Between(r, 1, most+1) {
-			files := []File{{Pause: start, Server: home}}
+			files := []File{{Pause: start, Server: usual}}
 			for i := 0; !lasts && i < filesEach; i++ {
 				// The least takes a path half a second.
 				files[i].Size = pareto(r, rate/8/2, 10*rate/8)
