@@ -212,7 +212,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 	}
 	in.settle(r, now)
 	if heard {
-		t.heard.touch(now)
+		t.last.heard.touch(now)
 		r.used.touch(now)
 		// Messages pass the data that waits for its turn among tunnels, which must not look lost.
 		came := r.accepted + uint32(len(r.aside.byClass[changeClass]))
@@ -222,7 +222,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		t.noteArrival(nebulaData)
 	}
 	if long {
-		t.long.note(longest, now)
+		t.nebula.long.note(longest, now)
 	}
 	if longest > r.longest.Load() {
 		r.longest.Store(longest)
@@ -235,7 +235,7 @@ func (t *Tunnel) countReceived(in *traffic, came Traffic, now mono.Time) {
 	if came.RxPackets > 0 {
 		in.rxPackets.Add(came.RxPackets)
 		in.rxBytes.Add(came.RxBytes)
-		t.dataHeard.touch(now)
+		t.last.dataHeard.touch(now)
 		t.noteActive(now)
 	}
 }
@@ -250,8 +250,8 @@ func (t *Tunnel) noteSource(d *datagram, now mono.Time) {
 	if current.Relay != nil && d.Type == wire.TypeTest && d.Subtype == wire.SubtypeTestRequest {
 		return
 	}
-	if (current.Relay != nil || current.Addr != d.from.Addr) && now.Sub(t.roamed.get()) >= roamGap {
-		t.roamed.touch(now)
+	if (current.Relay != nil || current.Addr != d.from.Addr) && now.Sub(t.reported.roamed.get()) >= roamGap {
+		t.reported.roamed.touch(now)
 		t.plane.notify(Event{Kind: EventRoamed, Tunnel: t, From: d.from})
 	}
 }

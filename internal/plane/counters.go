@@ -73,21 +73,21 @@ func (l *longSent) note(c *sendBatch, now mono.Time) {
 
 // Gaps returns Came and Lost, as in Counters. Like the others, they begin with this process.
 func (t *Tunnel) Gaps() (came, lost uint32) {
-	if both := t.nebulaRx.progress.Load(); both != 0 {
+	if both := t.nebula.rx.progress.Load(); both != 0 {
 		came, lost = uint32(both), uint32(both>>32)-uint32(both)-wire.FirstCounter
 	}
-	if lost -= t.lostBefore; lost > math.MaxUint32-t.lostBefore { // some have come late
+	if lost -= t.nebula.lostBefore; lost > math.MaxUint32-t.nebula.lostBefore { // some have come late
 		lost = 0
 	}
-	return came - t.cameBefore, lost
+	return came - t.nebula.cameBefore, lost
 }
 
 // Counters may be called from any goroutine.
 func (t *Tunnel) Counters() Counters {
 	traffic, pc := t.base.Traffic(), &t.peer.pacer
 	s := Counters{
-		Datagrams: traffic.TxPackets + traffic.RxPackets, DataSpoke: t.dataSpoke.get(), DataHeard: t.dataHeard.get(), LongCame: t.long.count.Load(),
-		BytesOut: traffic.TxBytes, BytesIn: traffic.RxBytes, FullCame: t.long.full.Load(),
+		Datagrams: traffic.TxPackets + traffic.RxPackets, DataSpoke: t.last.dataSpoke.get(), DataHeard: t.last.dataHeard.get(), LongCame: t.nebula.long.count.Load(),
+		BytesOut: traffic.TxBytes, BytesIn: traffic.RxBytes, FullCame: t.nebula.long.full.Load(),
 	}
 	s.Came, s.Lost = t.Gaps()
 	pc.mu.Lock()

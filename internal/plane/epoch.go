@@ -103,8 +103,8 @@ func (t *Tunnel) Ranked() bool { return t.rank.Load() != 0 }
 func (r *ranking) barsNebula(t *Tunnel) bool { return r.epoch != 0 && t.serial < r.serial }
 
 func (t *Tunnel) reportOvertaken(now mono.Time) {
-	if now.Sub(t.reportedOvertaken.get()) >= overtakenGap && t.Overtaken() {
-		t.reportedOvertaken.touch(now)
+	if now.Sub(t.reported.overtaken.get()) >= overtakenGap && t.Overtaken() {
+		t.reported.overtaken.touch(now)
 		t.plane.notify(Event{Kind: EventOvertaken, Tunnel: t})
 	}
 }

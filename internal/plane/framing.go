@@ -41,7 +41,7 @@ const (
 // plan chooses the item's framing on a leg, and returns how many datagrams it takes.
 func (it *item) plan(leg *sender) int {
 	t := leg.lane.tunnel
-	if leg == t.nebulaTx {
+	if leg == t.nebula.tx {
 		return it.planForNebula(t.nebulaMTU())
 	}
 	if it.marker != 0 {

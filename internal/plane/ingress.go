@@ -143,7 +143,7 @@ func (q *Ingress) size() int {
 // legOf returns the sender for a lane's data, or the base's if the lane has none.
 func (t *Tunnel) legOf(lane int) *sender {
 	if !t.Laneway() {
-		return t.nebulaTx
+		return t.nebula.tx
 	}
 	if l := t.Lane(lane); l != nil {
 		if s := l.tx.Load(); s != nil && !s.retired.Load() {
@@ -156,7 +156,7 @@ func (t *Tunnel) legOf(lane int) *sender {
 // moveTo puts f on a leg, with a generation above any that it has had.
 func (f *flow) moveTo(t *Tunnel, leg *sender, wait wire.Wait, now mono.Time) {
 	f.tunnel, f.leg, f.wait, f.moved = t, leg, wait, now
-	if leg != t.nebulaTx {
+	if leg != t.nebula.tx {
 		f.generation = t.epoch.generation.Add(1)
 	}
 }
@@ -164,7 +164,7 @@ func (f *flow) moveTo(t *Tunnel, leg *sender, wait wire.Wait, now mono.Time) {
 // moveWait returns how long the receiver should wait for f's old leg when f moves to t.
 func (f *flow) moveWait(t *Tunnel, now mono.Time) wire.Wait {
 	old := f.tunnel
-	if old == nil || now.Sub(f.seen) > drained || old.removed.Load() || f.leg == old.nebulaTx || !t.Laneway() ||
+	if old == nil || now.Sub(f.seen) > drained || old.removed.Load() || f.leg == old.nebula.tx || !t.Laneway() ||
 		old.peer != t.peer || old.epoch != t.epoch || t.PeerRestartedSince(old) {
 		return 0
 	}
@@ -177,7 +177,7 @@ func (f *flow) moveWait(t *Tunnel, now mono.Time) wire.Wait {
 // stay keeps an unmoved flow's generation current, and so above the floor that
 // a receiver sets when it forgets other flows.
 func (f *flow) stay(now mono.Time) {
-	if f.leg != f.tunnel.nebulaTx && (f.wait == 0 || now.Sub(f.moved) > drained) {
+	if f.leg != f.tunnel.nebula.tx && (f.wait == 0 || now.Sub(f.moved) > drained) {
 		f.wait, f.generation = 0, f.tunnel.epoch.generation.Load()
 	}
 }

@@ -106,7 +106,7 @@ func (o *Outbound) endStreams(q *Ingress, now mono.Time) {
 // catchUp makes now the move that a flow's next packet would. Only a lane's last leg is handed over, so a successor could send no marker on another.
 func (o *Outbound) catchUp(f *flow, id *packet.Flow, now mono.Time) {
 	t, l := f.tunnel, f.leg.lane
-	if f.leg == t.nebulaTx || t.removed.Load() {
+	if f.leg == t.nebula.tx || t.removed.Load() {
 		return
 	}
 	if l.endClasses(); f.leg == t.legOf(l.number) {
@@ -194,14 +194,14 @@ func (sv *Saver) Order(t *Tunnel) handover.Order {
 func (sv *Saver) Session(t *Tunnel) handover.Session {
 	s := handover.Session{
 		Serial: t.serial, LocalIndex: uint32(t.base.local), RemoteIndex: uint32(t.base.remote),
-		Initiator: t.initiator, Confirmed: t.Confirmed(), Laneway: t.Laneway(), Send: t.send, Recv: t.recv,
-		Home: t.Path().Save(), Nebula: saveCounters(t.nebulaTx, t.nebulaRx), Rank: t.rank.Load(),
-		Idle: handover.Idle{Heard: t.heard.age(sv.now), Spoke: t.spoke.age(sv.now), DataHeard: t.dataHeard.age(sv.now), DataSpoke: t.dataSpoke.age(sv.now), OwnHeard: t.peer.ranking.latest.age(sv.now)},
+		Initiator: t.initiator, Confirmed: t.Confirmed(), Laneway: t.Laneway(), Send: t.nebula.send, Recv: t.nebula.recv,
+		Home: t.Path().Save(), Nebula: saveCounters(t.nebula.tx, t.nebula.rx), Rank: t.rank.Load(),
+		Idle: handover.Idle{Heard: t.last.heard.age(sv.now), Spoke: t.last.spoke.age(sv.now), DataHeard: t.last.dataHeard.age(sv.now), DataSpoke: t.last.dataSpoke.age(sv.now), OwnHeard: t.peer.ranking.latest.age(sv.now)},
 	}
 	if t.offer == nil {
 		return s
 	}
-	s.Offer, s.Control = t.offer.Append(nil), saveCounters(t.controlTx, t.controlRx)
+	s.Offer, s.Control = t.offer.Append(nil), saveCounters(t.control.tx, t.control.rx)
 	s.Epoch, s.PeerEpoch = t.epoch.save(), t.PeerEpoch()
 	s.Lanes = []handover.Lane{sv.lane(t.base)}
 	t.eachLane(func(l *Lane) { s.Lanes = append(s.Lanes, sv.lane(l)) })
@@ -282,9 +282,9 @@ func (p *Plane) InheritTunnel(s *handover.Session, addrs []netip.Addr, filter *f
 		return nil, err
 	}
 	t.serial, p.added = s.Serial, max(p.added, s.Serial)
-	t.nebulaTx.inherit(s.Nebula)
-	t.nebulaRx.inherit(s.Nebula.Recv, now)
-	t.cameBefore, t.lostBefore = t.Gaps()
+	t.nebula.tx.inherit(s.Nebula)
+	t.nebula.rx.inherit(s.Nebula.Recv, now)
+	t.nebula.cameBefore, t.nebula.lostBefore = t.Gaps()
 	if s.Offer != nil {
 		t.offer, t.base.send, t.base.recv = offer, s.Lanes[0].Send, s.Lanes[0].Recv
 		t.peerEpoch.Store(s.PeerEpoch)
@@ -297,19 +297,19 @@ func (p *Plane) InheritTunnel(s *handover.Session, addrs []netip.Addr, filter *f
 	t.confirmed.Store(s.Confirmed)
 	t.laneway.Store(s.Laneway)
 	t.rank.Store(s.Rank)
-	t.heard.inherit(s.Idle.Heard, now)
-	t.spoke.inherit(s.Idle.Spoke, now)
-	t.dataHeard.inherit(s.Idle.DataHeard, now)
+	t.last.heard.inherit(s.Idle.Heard, now)
+	t.last.spoke.inherit(s.Idle.Spoke, now)
+	t.last.dataHeard.inherit(s.Idle.DataHeard, now)
 	if latest := &t.peer.ranking.latest; now.Add(-s.Idle.OwnHeard) > latest.get() {
 		latest.inherit(s.Idle.OwnHeard, now)
 	}
-	t.dataSpoke.inherit(s.Idle.DataSpoke, now)
+	t.last.dataSpoke.inherit(s.Idle.DataSpoke, now)
 	return t, nil
 }
 
 func (t *Tunnel) inheritLanes(s *handover.Session, ports int, now mono.Time) error {
-	t.controlTx.inherit(s.Control)
-	t.controlRx.inherit(s.Control.Recv, now)
+	t.control.tx.inherit(s.Control)
+	t.control.rx.inherit(s.Control.Recv, now)
 	if e := &t.plane.epochs; s.Epoch.ID != e.current.id && (e.previous == nil || e.previous.id != s.Epoch.ID) {
 		e.previous = inheritEpoch(s.Epoch)
 	}

@@ -86,14 +86,14 @@ func (t *Tunnel) CloseLanes() {
 		t.lanes.Load()[l.number-1].Store(nil)
 		l.Retire(usualDrain)
 		l.closeAccount()
-		t.closedLanes = append(t.closedLanes, l)
+		t.former.lanes = append(t.former.lanes, l)
 	})
 	t.lanes.Store(nil)
 }
 
 // RemoveClosedLanes does so once all that came before a deadline has been read, and otherwise returns when to call again.
 func (t *Tunnel) RemoveClosedLanes(deadline, now mono.Time) mono.Time {
-	if len(t.closedLanes) == 0 {
+	if len(t.former.lanes) == 0 {
 		return mono.Never
 	}
 	if due := t.plane.extend(deadline, now); due > now {
@@ -104,10 +104,10 @@ func (t *Tunnel) RemoveClosedLanes(deadline, now mono.Time) mono.Time {
 }
 
 func (t *Tunnel) removeClosedLanes() {
-	for _, l := range t.closedLanes {
+	for _, l := range t.former.lanes {
 		l.remove()
 	}
-	t.closedLanes = nil
+	t.former.lanes = nil
 }
 
 func (l *Lane) remove() {
@@ -117,8 +117,8 @@ func (l *Lane) remove() {
 }
 
 func (l *Lane) closeAccount() {
-	l.tunnel.retired.add(l.traffic.take())
-	l.tunnel.retiredFrames.add(l.ownFrames.take())
+	l.tunnel.former.traffic.add(l.traffic.take())
+	l.tunnel.former.ownFrames.add(l.ownFrames.take())
 }
 
 // take returns the counts, and clears them.
@@ -144,7 +144,7 @@ func (t *Tunnel) Placer() *place.Placer { return &t.placer }
 
 // LanePSK returns the secret that binds a lane handshake to this tunnel.
 func (t *Tunnel) LanePSK() [32]byte {
-	initiator, responder := t.send, t.recv
+	initiator, responder := t.nebula.send, t.nebula.recv
 	if !t.initiator {
 		initiator, responder = responder, initiator
 	}

@@ -160,15 +160,15 @@ func (t *Tunnel) Drain(label wire.Label, now mono.Time) {
 	pc.mu.Lock()
 	pc.migration.draining, pc.migration.cut, pc.migration.relayed = true, false, t.Path().Relay != nil
 	pc.mu.Unlock()
-	c := own.out.begin(t.nebulaTx, drainTests, t.path.Load())
+	c := own.out.begin(t.nebula.tx, drainTests, t.path.Load())
 	if c == nil {
 		return
 	}
 	for i := range uint64(drainTests) {
-		own.out.seal(t.nebulaTx, c, wire.Header{Type: wire.TypeTest, Index: t.base.remote, Counter: c.first + i}, label.Body())
+		own.out.seal(t.nebula.tx, c, wire.Header{Type: wire.TypeTest, Index: t.base.remote, Counter: c.first + i}, label.Body())
 	}
 	c.drains = true
-	own.out.submit(t.nebulaTx, c, now)
+	own.out.submit(t.nebula.tx, c, now)
 }
 
 // Drained sends what Drain has held. The peer may now roam to a faster path,
@@ -184,9 +184,9 @@ func (t *Tunnel) Drained(now mono.Time) {
 	own.out.drainOrWait(pc, now)
 	pc.mu.Unlock()
 	own.mu.Unlock()
-	t.nebulaRx.mu.Lock()
-	defer t.nebulaRx.mu.Unlock()
-	if sequence := &t.nebulaRx.sequence; !relayed || t.Path().Relay != nil || sequence.Waiting() == 0 { // or the peer has left the relay first, and that wait stands
+	t.nebula.rx.mu.Lock()
+	defer t.nebula.rx.mu.Unlock()
+	if sequence := &t.nebula.rx.sequence; !relayed || t.Path().Relay != nil || sequence.Waiting() == 0 { // or the peer has left the relay first, and that wait stands
 		sequence.ExpectReordering(took, now.Add(2*took))
 	}
 }
@@ -200,7 +200,7 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 	ts.mu.Lock()
 	var due []*tail
 	if t.Primary() {
-		due = ts.choose(now, func(k *tail) bool { return k.leg == t.nebulaTx && k.sent >= since })
+		due = ts.choose(now, func(k *tail) bool { return k.leg == t.nebula.tx && k.sent >= since })
 		pc.mu.Lock()
 		wait := pc.migration.drain
 		if !delivers && len(due) == 0 { // a tail must not pass the packets before it, which may yet arrive
@@ -216,13 +216,13 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 	}
 	own.out.repeat(to, due, now)
 	for i := range ts.kept {
-		if k := &ts.kept[i]; k.leg == t.nebulaTx {
+		if k := &ts.kept[i]; k.leg == t.nebula.tx {
 			k.unanswered = false // a later copy would be refused
 		}
 	}
 	ts.mu.Unlock()
 	// Nebula counts the skip as loss, so an idle tunnel is spared it.
-	if now.Sub(t.dataSpoke.get()) < tailLife {
+	if now.Sub(t.last.dataSpoke.get()) < tailLife {
 		own.out.skip(t, nebulaWindow, now)
 	}
 	t.path.Store(&to)
@@ -234,7 +234,7 @@ func (t *Tunnel) LeaveFirstWindow(now mono.Time) {
 	own := &t.plane.own
 	own.mu.Lock()
 	defer own.mu.Unlock()
-	if next := t.nebulaTx.next.Load(); next < firstWindow {
+	if next := t.nebula.tx.next.Load(); next < firstWindow {
 		own.out.skip(t, int(firstWindow-next), now)
 	}
 }
@@ -248,7 +248,7 @@ func (t *Tunnel) SealClose() SealedClose {
 	own.mu.Lock()
 	defer own.mu.Unlock()
 	header := wire.Header{Type: wire.TypeClose, Index: t.base.remote, Counter: nebulaLimit}.Append(nil)
-	return SealedClose(t.nebulaTx.key.Seal(slices.Clone(header), own.out.nonce.of(&t.nebulaTx.key, nebulaLimit), nil, header))
+	return SealedClose(t.nebula.tx.key.Seal(slices.Clone(header), own.out.nonce.of(&t.nebula.tx.key, nebulaLimit), nil, header))
 }
 
 // Index returns the one that the peer chose for the tunnel.
@@ -259,7 +259,7 @@ func (c SealedClose) Index() wire.Index {
 
 // skip leaves n counters of Nebula's session unused.
 func (w *writer) skip(t *Tunnel, n int, now mono.Time) {
-	if c := w.begin(t.nebulaTx, n, t.path.Load()); c != nil {
-		w.submit(t.nebulaTx, c, now)
+	if c := w.begin(t.nebula.tx, n, t.path.Load()); c != nil {
+		w.submit(t.nebula.tx, c, now)
 	}
 }

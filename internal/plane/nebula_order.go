@@ -157,9 +157,9 @@ func (t *Tunnel) noteArrival(d *datagram) {
 
 // JustTakenUp reports whether a Nebula peer may be changing to t, or did so lately that its data on an earlier tunnel could be taken for stragglers.
 func (t *Tunnel) JustTakenUp(now mono.Time) bool {
-	t.nebulaRx.mu.Lock()
-	waiting := len(t.nebulaRx.aside.byClass[changeClass]) > 0
-	t.nebulaRx.mu.Unlock()
+	t.nebula.rx.mu.Lock()
+	waiting := len(t.nebula.rx.aside.byClass[changeClass]) > 0
+	t.nebula.rx.mu.Unlock()
 	r := &t.peer.ranking
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -177,5 +177,5 @@ func (t *Tunnel) left() bool {
 		return closed != 0
 	}
 	primary := t.plane.peers.primary(t.addrs[0])
-	return primary != nil && primary.dataHeard.get() > closed
+	return primary != nil && primary.last.dataHeard.get() > closed
 }

@@ -85,7 +85,7 @@ func TestCountersStartAfterTheHandshakesAndStopAtTheLimit(t *testing.T) {
 		sent  int
 		worn  bool
 	}{{wire.FirstCounter, 20, false}, {nebulaRekey - 10, 20, true}, {nebulaLimit - 3, 3, true}} {
-		if s := r.from.nebulaTx; c.worn {
+		if s := r.from.nebula.tx; c.worn {
 			s.next.Store(c.start)
 			s.line.Start(c.start)
 		}

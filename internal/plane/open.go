@@ -209,7 +209,7 @@ func mayBeLong(h wire.Header) bool {
 func (in *Inbound) find(d *datagram) (fresh bool) {
 	if d.Type == wire.TypeData && d.Subtype == wire.SubtypeRelayFrame {
 		if d.relay = in.plane.relays.get(d.Index); d.relay != nil && d.from.Relay == nil {
-			d.rx = d.relay.hop.nebulaRx
+			d.rx = d.relay.hop.nebula.rx
 		}
 		return false
 	}
@@ -226,9 +226,9 @@ func (in *Inbound) find(d *datagram) (fresh bool) {
 		}
 	case l.number != 0:
 	case d.Type == wire.TypeLaneControl:
-		d.rx = l.tunnel.controlRx
+		d.rx = l.tunnel.control.rx
 	default:
-		d.rx = l.tunnel.nebulaRx
+		d.rx = l.tunnel.nebula.rx
 	}
 	return false
 }

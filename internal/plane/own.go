@@ -37,13 +37,13 @@ func (t *Tunnel) Send(typ wire.Type, sub wire.Subtype, body []byte, now mono.Tim
 // SendAlong is Send on the path that works now for another tunnel to the same peer.
 func (t *Tunnel) SendAlong(other *Tunnel, typ wire.Type, sub wire.Subtype, body []byte, now mono.Time) {
 	path := other.route()
-	t.message(t.nebulaTx, path, wire.Header{Type: typ, Subtype: sub, Reserved: t.flags(path)}, body, now)
+	t.message(t.nebula.tx, path, wire.Header{Type: typ, Subtype: sub, Reserved: t.flags(path)}, body, now)
 }
 
 // SendOn is Send on the given path, to which the peer may roam.
 func (t *Tunnel) SendOn(path Path, typ wire.Type, sub wire.Subtype, body []byte, now mono.Time) {
 	if t.plane.permits(t.addrs, path) {
-		t.message(t.nebulaTx, &path, wire.Header{Type: typ, Subtype: sub, Reserved: t.flags(&path) &^ wire.FlagAway}, body, now)
+		t.message(t.nebula.tx, &path, wire.Header{Type: typ, Subtype: sub, Reserved: t.flags(&path) &^ wire.FlagAway}, body, now)
 	}
 }
 
@@ -55,7 +55,7 @@ func (t *Tunnel) SendControl(path Path, body []byte, now mono.Time) mono.Time {
 	own := &t.plane.own
 	// Only the control goroutine uses own.body.
 	own.body = append(binary.BigEndian.AppendUint64(own.body[:0], t.epoch.id), body...)
-	return t.message(t.controlTx, &path, wire.Header{Type: wire.TypeLaneControl, Reserved: t.flags(&path)}, own.body, now)
+	return t.message(t.control.tx, &path, wire.Header{Type: wire.TypeLaneControl, Reserved: t.flags(&path)}, own.body, now)
 }
 
 func (t *Tunnel) message(s *sender, path *Path, h wire.Header, body []byte, now mono.Time) mono.Time {
@@ -71,7 +71,7 @@ func (t *Tunnel) message(s *sender, path *Path, h wire.Header, body []byte, now 
 	if h.Type == wire.TypeTest && h.Subtype == wire.SubtypeTestRequest { // every request is sealed here or by Drain
 		body = body[:min(len(body), int(wire.MaxLabel))]
 	}
-	if s == t.controlTx {
+	if s == t.control.tx {
 		c.tos = t.controlClass(path)
 	}
 	w.seal(s, c, h, body)

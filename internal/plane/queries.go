@@ -57,15 +57,15 @@ func (in *Inbound) queueReply(to netip.Addr, body []byte) {
 // sendReplies seals lighthouse messages for one host, and sends them together.
 func (in *Inbound) sendReplies(t *Tunnel, bodies [][]byte, now mono.Time) {
 	path := t.route()
-	c := in.begin(t.nebulaTx, len(bodies), path)
+	c := in.begin(t.nebula.tx, len(bodies), path)
 	if c == nil {
 		return
 	}
 	h := wire.Header{Type: wire.TypeLighthouse, Reserved: t.flags(path), Index: t.base.remote, Counter: c.first}
 	for _, body := range bodies {
-		in.seal(t.nebulaTx, c, h, body)
+		in.seal(t.nebula.tx, c, h, body)
 		h.Counter++
 	}
-	in.submit(t.nebulaTx, c, now)
-	in.awaitRoom(t.nebulaTx, now)
+	in.submit(t.nebula.tx, c, now)
+	in.awaitRoom(t.nebula.tx, now)
 }

@@ -129,7 +129,7 @@ func (r *Relay) overtaken(d *datagram) bool {
 func (r *Relay) LastUsed() mono.Time { return r.used.get() }
 
 // Framed returns when a relay frame in Nebula's form last left on t, or 0.
-func (t *Tunnel) Framed() mono.Time { return t.framed.get() }
+func (t *Tunnel) Framed() mono.Time { return t.last.framed.get() }
 
 // readFrame adds to an EventUnknownIndex what its frame holds, and reports whether that is a handshake or data of Nebula's kind.
 func (e *Event) readFrame(framed []byte) bool {
@@ -176,7 +176,7 @@ func (w *writer) frameNow(r *Relay, channel uint8, datagrams [][]byte, now mono.
 // frameAsNebula sends frames that are authenticated, but not encrypted again. They have no channels.
 func (w *writer) frameAsNebula(r *Relay, remote wire.Index, path *Path, datagrams [][]byte, now mono.Time) {
 	hop := r.hop
-	s := hop.nebulaTx
+	s := hop.nebula.tx
 	c := w.begin(s, len(datagrams), path)
 	if c == nil {
 		return
@@ -186,7 +186,7 @@ func (w *writer) frameAsNebula(r *Relay, remote wire.Index, path *Path, datagram
 		h.Counter = c.first + uint64(i)
 		w.sealBehind(c, append(h.Append(c.extend(len(d)+wire.Overhead)), d...), nil)
 	}
-	hop.framed.touch(now)
+	hop.last.framed.touch(now)
 	w.submitFrames(r, c, now)
 }
 

@@ -71,7 +71,7 @@ func (s *sender) wait(now mono.Time) wire.Wait {
 
 // dataPath returns where inner packets sealed with s go.
 func (s *sender) dataPath() *Path {
-	if t := s.lane.tunnel; s == t.nebulaTx {
+	if t := s.lane.tunnel; s == t.nebula.tx {
 		return t.path.Load()
 	}
 	return &s.path
@@ -121,7 +121,7 @@ func (w *writer) begin(s *sender, n int, path *Path) *sendBatch {
 func (w *writer) submit(s *sender, c *sendBatch, now mono.Time) {
 	c.sealQueued()
 	s.bytes.Add(uint64(len(c.data)))
-	s.lane.tunnel.spoke.touch(now)
+	s.lane.tunnel.last.spoke.touch(now)
 	w.now = now
 	w.spinUntil(func() bool { return s.line.Due(c.first) })
 	s.line.Add(c.first, uint64(c.count), c, w)
@@ -235,6 +235,6 @@ func (l *Lane) noteSent(c *sendBatch, now mono.Time) { l.tunnel.countSent(&l.tra
 func (t *Tunnel) countSent(in *traffic, c *sendBatch, now mono.Time) {
 	in.txPackets.Add(uint64(c.count))
 	in.txBytes.Add(uint64(len(c.data)))
-	t.dataSpoke.follow(&t.dataHeard, now)
+	t.last.dataSpoke.follow(&t.last.dataHeard, now)
 	t.noteActive(now)
 }

@@ -132,7 +132,7 @@ func (p *Plane) Stats() Stats {
 		s.Indexes++
 		l.traffic.addTo(&s.Traffic)
 		if l.number == 0 {
-			l.tunnel.retired.addTo(&s.Traffic)
+			l.tunnel.former.traffic.addTo(&s.Traffic)
 		}
 	})
 	p.relays.each(func(*Relay) { s.RelayIndexes++ })

@@ -312,7 +312,7 @@ func (t *Tunnel) RepeatTail(before, now mono.Time) {
 	}
 	taken := false
 	t.resend(t.Path(), now, func(k *tail) bool {
-		if taken || k.leg != t.nebulaTx || !k.unanswered || k.copies >= nebulaCopies || max(k.sent, k.copied) > before {
+		if taken || k.leg != t.nebula.tx || !k.unanswered || k.copies >= nebulaCopies || max(k.sent, k.copied) > before {
 			return false
 		}
 		k.copies, taken = k.copies+1, true
@@ -322,7 +322,7 @@ func (t *Tunnel) RepeatTail(before, now mono.Time) {
 
 // ResendRetries sends the unanswered retries of a tunnel to a Nebula peer that has just been replaced, by the new one's path.
 func (t *Tunnel) ResendRetries(path Path, now mono.Time) {
-	t.resend(path, now, func(k *tail) bool { return k.leg == t.nebulaTx && k.urgent() })
+	t.resend(path, now, func(k *tail) bool { return k.leg == t.nebula.tx && k.urgent() })
 }
 
 // portBit is the same for both directions of a flow.
@@ -385,7 +385,7 @@ func (w *writer) repeat(path Path, due []*tail, now mono.Time) {
 		return
 	}
 	c := &sendBatch{count: len(due), path: path, leg: due[0].leg}
-	if t := c.leg.lane.tunnel; c.leg == t.nebulaTx {
+	if t := c.leg.lane.tunnel; c.leg == t.nebula.tx {
 		c.pacer = &t.peer.pacer
 	}
 	for _, k := range due {

@@ -51,43 +51,63 @@ type Tunnel struct {
 	path      atomic.Pointer[Path]
 	forbidden atomic.Pointer[Path] // see Reconsider
 
-	// nebulaTx and nebulaRx are Nebula's session. They carry a Nebula peer's data, and any peer's messages.
-	nebulaTx *sender
-	nebulaRx *receiver
-	// send and recv are its keys, kept for an upgrade.
-	send, recv secret
-	// cameBefore and lostBefore are its Gaps in earlier processes.
-	cameBefore, lostBefore uint32
+	nebula nebulaSession
 	// base names the tunnel in the index table, and carries a Laneway peer's light flows.
 	base *Lane
 
 	// These are set only if there was an offer.
-	controlTx *sender
-	controlRx *receiver
-	epoch     *epoch
-	lanes     atomic.Pointer[laneTable] // nil while there is only the base
-	placer    place.Placer
-	class     mainClass
-	mtu       atomic.Int32 // the longest body that the paths carry, or 0 for any
+	control session
+	epoch   *epoch
+	lanes   atomic.Pointer[laneTable] // nil while there is only the base
+	placer  place.Placer
+	class   mainClass
+	mtu     atomic.Int32 // the longest body that the paths carry, or 0 for any
 
 	confirming                  sync.Mutex
 	confirmed, laneway, removed atomic.Bool
 	primary                     atomic.Bool
 	wakeDelay                   atomic.Int32 // how long after data an EventActive is due, or 0 if none is
 	peerEpoch, rank             atomic.Uint64
-	long                        longCame
 	validation                  validation
 
 	closed atomic.Int64 // the mono.Time that Closed was first given, or 0
 
 	transit atomic.Int64 // what SetDrain was last given
 
-	heard, spoke, dataHeard, dataSpoke, framed, roamed instant
-	reportedOvertaken                                  instant
-	retired                                            traffic  // of lanes since closed
-	retiredFrames                                      traffic  // their ownFrames
-	relays                                             []*Relay // belongs to the control goroutine
-	closedLanes                                        []*Lane  // likewise
+	last     lastTraffic
+	reported lastEvents
+	former   formerLanes
+	relays   []*Relay // belongs to the control goroutine
+}
+
+// session is the two directions of one pair of keys.
+type session struct {
+	tx *sender
+	rx *receiver
+}
+
+// nebulaSession is the session that Nebula's handshake makes. It carries a Nebula peer's data, and any peer's messages.
+type nebulaSession struct {
+	session
+	// send and recv are its keys, kept for an upgrade.
+	send, recv secret
+	// cameBefore and lostBefore are its Gaps in earlier processes.
+	cameBefore, lostBefore uint32
+	long                   longCame
+}
+
+// lastTraffic has the times of Activity, and that of Framed.
+type lastTraffic struct{ heard, spoke, dataHeard, dataSpoke, framed instant }
+
+// lastEvents spaces out the events that any datagram could raise.
+type lastEvents struct{ roamed, overtaken instant }
+
+// formerLanes is what is left of a tunnel's closed lanes.
+type formerLanes struct {
+	// lanes are still in the index table. They belong to the control goroutine.
+	lanes []*Lane
+	// traffic and ownFrames sum those of all.
+	traffic, ownFrames traffic
 }
 
 // instant is a time that many threads keep fresh without all writing it.
@@ -120,7 +140,7 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	p.added++
 	t := &Tunnel{
 		plane: p, peer: p.peers.join(spec.Addrs[0], &p.streams), serial: p.added, addrs: slices.Clone(spec.Addrs),
-		filter: spec.Peer, initiator: spec.Initiator, offer: spec.Offer, send: spec.Send, recv: spec.Recv,
+		filter: spec.Peer, initiator: spec.Initiator, offer: spec.Offer, nebula: nebulaSession{send: spec.Send, recv: spec.Recv},
 	}
 	t.replaces = t.peer.primary != nil
 	p.peers.noticePause(now)
@@ -128,12 +148,12 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	t.path.Store(new(spec.Path))
 	t.Sleep()
 	t.base = &Lane{tunnel: t, local: spec.LocalIndex, remote: spec.RemoteIndex}
-	t.nebulaTx = newSender(t.base, func() secret { return t.send }, wire.FirstCounter, nebulaLimit)
-	t.nebulaRx = newReceiver(t.base, func() secret { return t.recv })
-	t.nebulaRx.sequence.Start(wire.FirstCounter, 0, now)
-	t.nebulaRx.window.Start(wire.FirstCounter)
+	t.nebula.tx = newSender(t.base, func() secret { return t.nebula.send }, wire.FirstCounter, nebulaLimit)
+	t.nebula.rx = newReceiver(t.base, func() secret { return t.nebula.recv })
+	t.nebula.rx.sequence.Start(wire.FirstCounter, 0, now)
+	t.nebula.rx.window.Start(wire.FirstCounter)
 	if spec.Offer != nil {
-		t.base.send, t.base.recv = t.derive(t.send, labelBaseLane), t.derive(t.recv, labelBaseLane)
+		t.base.send, t.base.recv = t.derive(t.nebula.send, labelBaseLane), t.derive(t.nebula.recv, labelBaseLane)
 		t.base.Steer(spec.Path, 0)
 		t.prepareLanes(now)
 	}
@@ -152,8 +172,8 @@ func (t *Tunnel) derive(from secret, label string) secret {
 }
 
 func (t *Tunnel) prepareLanes(now mono.Time) {
-	t.controlTx = newSender(t.base, func() secret { return t.derive(t.send, labelControl) }, 0, nebulaLimit)
-	t.controlRx = newReceiver(t.base, func() secret { return t.derive(t.recv, labelControl) })
+	t.control.tx = newSender(t.base, func() secret { return t.derive(t.nebula.send, labelControl) }, 0, nebulaLimit)
+	t.control.rx = newReceiver(t.base, func() secret { return t.derive(t.nebula.recv, labelControl) })
 	if !t.initiator {
 		t.epoch = t.plane.epochs.get(t.offer.Epoch)
 		return
@@ -246,9 +266,9 @@ type Activity struct {
 
 // Activity may be called from any goroutine.
 func (t *Tunnel) Activity() Activity {
-	a := Activity{Heard: t.heard.get(), Spoke: t.spoke.get(), DataHeard: t.dataHeard.get(), DataSpoke: t.dataSpoke.get()}
+	a := Activity{Heard: t.last.heard.get(), Spoke: t.last.spoke.get(), DataHeard: t.last.dataHeard.get(), DataSpoke: t.last.dataSpoke.get()}
 	a.Traffic = t.inTotals()
-	t.retiredFrames.addTo(&a.Traffic)
+	t.former.ownFrames.addTo(&a.Traffic)
 	t.base.ownFrames.addTo(&a.Traffic)
 	t.eachLane(func(l *Lane) { l.ownFrames.addTo(&a.Traffic) })
 	return a
@@ -256,7 +276,7 @@ func (t *Tunnel) Activity() Activity {
 
 // inTotals returns t's share of the plane's totals.
 func (t *Tunnel) inTotals() (sum Traffic) {
-	t.retired.addTo(&sum)
+	t.former.traffic.addTo(&sum)
 	t.base.traffic.addTo(&sum)
 	t.eachLane(func(l *Lane) { l.traffic.addTo(&sum) })
 	return sum
@@ -265,9 +285,9 @@ func (t *Tunnel) inTotals() (sum Traffic) {
 // Worn reports whether some counter is near its limit, so that a new base tunnel is due.
 func (t *Tunnel) Worn() bool {
 	if !t.Laneway() {
-		return t.nebulaTx.next.Load() >= nebulaRekey
+		return t.nebula.tx.next.Load() >= nebulaRekey
 	}
-	worn := t.nebulaTx.worn() || t.controlTx.worn() || t.epoch.spent() || t.base.worn()
+	worn := t.nebula.tx.worn() || t.control.tx.worn() || t.epoch.spent() || t.base.worn()
 	t.eachLane(func(l *Lane) { worn = worn || l.worn() })
 	return worn
 }
