@@ -141,10 +141,16 @@ func TestHardeningARelayDoesNotBelieveTheFromField(t *testing.T) {
 // The ends would drop the copies themselves, so only their counters show what the relay did.
 func TestHardeningARelayForwardsAReplayedFrameOnce(t *testing.T) {
 	t.Parallel()
+	t.Run("lane frames", func(t *testing.T) { replayFramesAtARelay(t, ours, wire.TypeLaneData) })
+	t.Run("Nebula's frames", func(t *testing.T) { replayFramesAtARelay(t, "1.11.1", wire.TypeData) })
+}
+
+func replayFramesAtARelay(t *testing.T, sender string, kind wire.Type) {
+	t.Parallel()
 	s := newSite(t, lab.Options{})
 	s.addLighthouse(ours, lab.DaemonOptions{})
 	relay := s.addRelay(ours)
-	a, b := s.addBehind(inTheOpen, "a", ours), s.addBehind(behindRandom, "b", ours)
+	a, b := s.addBehind(inTheOpen, "a", sender), s.addBehind(behindRandom, "b", ours)
 	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
 	a.reach(b, patience)
 	capture, err := relay.Host.Capture()
@@ -153,9 +159,9 @@ func TestHardeningARelayForwardsAReplayedFrameOnce(t *testing.T) {
 	_, err = traffic.Ping(t.Context(), a.v4(), b.Host.Overlay, traffic.PingOptions{Count: 100})
 	check(t, err)
 	converse(t, a.v4(), b.v4())
-	frames := slices.DeleteFunc(captured(capture.Stop(), a, wire.TypeLaneData), func(d lab.Datagram) bool {
+	frames := slices.DeleteFunc(captured(capture.Stop(), a, kind), func(d lab.Datagram) bool {
 		h, _ := wire.ParseHeader(d.Payload)
-		return !h.IsLaneFrame()
+		return kind == wire.TypeLaneData && !h.IsLaneFrame()
 	})
 	if len(frames) < 100 {
 		t.Fatalf("captured only %d frames", len(frames))

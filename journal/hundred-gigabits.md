@@ -104,8 +104,3 @@ So `doctor` advises it only below 12 KiB. On queues of 2 ms, at 8 × 100 Mbit/s 
 | 64 transfers | 96, **82** | 73, 73 | 99, 100 |
 
 In the bold runs the lab's delay line was late with a third of its packets, and in one where it was not they had 96. Whether the setting made it late is not known.
-
-## Seen on the way, and open
-
-On starved cores, `lanelab chaos --seed 558539682 --duration 60s` once found a Laneway's packets out of order at a Nebula for some seconds. da8302b does the same on two cores, there for 1.6 s, soon after a new handshake.
-The likely cause, not proved, is that a change of tunnel toward Nebula waits by the clock, while the old way is seconds behind.

@@ -33,7 +33,13 @@ func (v *Verdict) violate(format string, args ...any) {
 
 // Check judges a record against the five promises, and that the tunnel is transparent.
 func Check(r *Record) []Verdict {
-	return []Verdict{r.once(), r.inOrder(), r.nebulaPeers(), r.failover(), r.noOrphans(), r.Ledger.transparent()}
+	verdicts := []Verdict{r.once(), r.inOrder(), r.nebulaPeers(), r.failover(), r.noOrphans(), r.Ledger.transparent()}
+	for i, v := range verdicts {
+		if len(v.Violations) > 0 && r.Overdue > 0 { // this excuses nothing, but tells where to look first
+			verdicts[i].Notes = append(v.Notes, fmt.Sprintf("for lack of CPU, the lab's network delivered %.0f%% of packets late", 100*r.Overdue))
+		}
+	}
+	return verdicts
 }
 
 func (r *Record) laneway(name string) bool {

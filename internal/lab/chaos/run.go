@@ -167,7 +167,7 @@ func (r *run) readRecorder(recorder *Recorder) {
 	}
 	ledger.forgetLosses()
 	r.Locked(func() {
-		r.record.Ledger, r.record.Segments = ledger, recorder.orders.result(names)
+		r.record.Ledger, r.record.Segments, r.record.Overdue = ledger, recorder.orders.result(names), r.lab.Overdue()
 		for i := range r.record.Transfers {
 			t := &r.record.Transfers[i]
 			end := netip.AddrPortFrom(overlay[t.To], t.Port)
