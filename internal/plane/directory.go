@@ -20,9 +20,8 @@ type peer struct {
 	frames   peerFrames
 	dropping dropSpell
 	notices  replies.Notices[*Tunnel]
-	// These belong to the control goroutine.
-	tunnels int
-	primary *Tunnel
+	primary  atomic.Pointer[Tunnel] // changed under the directory's lock
+	tunnels  int                    // belongs to the control goroutine
 }
 
 // directory says which tunnel carries data to each overlay address, and has their gates.
@@ -70,7 +69,7 @@ func (d *directory) join(identity netip.Addr, all *hostStreams) *peer {
 func (d *directory) leave(t *Tunnel) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if t.peer.primary == t {
+	if t.peer.primary.Load() == t {
 		d.demote(t.peer)
 		d.reconsiderStandIns(t)
 		t.peer.pacer.migrate(0, t.Path())
@@ -83,7 +82,7 @@ func (d *directory) leave(t *Tunnel) bool {
 }
 
 func (d *directory) demote(pr *peer) {
-	old := pr.primary
+	old := pr.primary.Swap(nil)
 	if old == nil {
 		return
 	}
@@ -92,7 +91,6 @@ func (d *directory) demote(pr *peer) {
 			delete(d.primaries, addr)
 		}
 	}
-	pr.primary = nil
 	old.primary.Store(false)
 }
 
@@ -134,12 +132,12 @@ func (p *Plane) SetPrimary(t *Tunnel, now mono.Time) {
 func (d *directory) promote(t *Tunnel) (awaited bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if t.removed.Load() || t.peer.primary == t {
+	if t.removed.Load() || t.peer.primary.Load() == t {
 		return false
 	}
 	d.demote(t.peer)
 	d.reconsiderStandIns(t)
-	t.peer.primary = t
+	t.peer.primary.Store(t)
 	t.peer.pacer.migrate(t.serial, t.Path())
 	t.primary.Store(true)
 	for _, addr := range t.addrs {

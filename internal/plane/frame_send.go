@@ -109,12 +109,12 @@ func (f *flow) hopFor(r *Relay, now mono.Time) *Tunnel {
 	f.dropStaleRoute()
 	peers, t := &r.hop.plane.peers, f.tunnel
 	if version := peers.version.Load(); t == nil || f.version != version || t.Path().Relay != nil {
-		if t = peers.primary(r.hop.addrs[0]); t != nil && t != f.tunnel && f.awaitsLanes(t, now) {
+		if t = r.hop.peer.primary.Load(); t != nil && t != f.tunnel && f.awaitsLanes(t, now) {
 			t, version = f.tunnel, f.version
 		}
 		f.version = version
 	}
-	if t == nil || t.peer != r.hop.peer || t.PeerEpoch() != r.hop.PeerEpoch() || t.route().Relay != nil || t.Path().Relay != nil {
+	if t == nil || t.PeerEpoch() != r.hop.PeerEpoch() || t.route().Relay != nil || t.Path().Relay != nil {
 		f.version = 0
 		return r.hop
 	}

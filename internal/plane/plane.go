@@ -8,13 +8,24 @@
 // the cipher's step may run on several threads at once.
 //
 // A TCP transfer may instead cross as a stream, which waits for a window and is repaired: see stream_flow.go.
-// Its locks are taken in this order: receiver, repair.Receiver, repair.Reassembly, Ingress, peerStreams, directory.
 //
 // A relayed tunnel's datagrams cross each hop in frames: see frame_send.go, and relay.go for Nebula's form.
-// A channel's lock in their guard comes before all those, and the Ingress of a peer's channels just before directory.
 //
 // Methods that add, remove or steer sessions belong to one control goroutine.
 // The data path tells it what it needs to know through Events.
+//
+// # Lock order
+//
+// A thread that holds one of these locks takes only later ones. experiments/lock-order lists the pairs that tests take.
+//
+//  1. holdTimers.expiring, early, ownSender: each guards an Inbound or Outbound that no thread owns.
+//  2. A channel's entry in frameGuard, under which its frames are opened or forwarded.
+//  3. receiver, then repair.Receiver, then repair.Reassembly, then ranking or a flow's entry in guard.
+//  4. A queue's Ingress, then peerStreams.
+//  5. directory, or tails, or cappedFrames and then shape.Cap.
+//  6. A relayed peer's pacer, then its relay entry's handoff, then that of the entry's successor.
+//  7. The Ingress of a hop's channels, or the pacer of a peer on a direct path.
+//  8. All others, under which none of the above is taken. A turn.Line holds no lock while it serves.
 package plane
 
 import (

@@ -142,7 +142,7 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 		plane: p, peer: p.peers.join(spec.Addrs[0], &p.streams), serial: p.added, addrs: slices.Clone(spec.Addrs),
 		filter: spec.Peer, initiator: spec.Initiator, offer: spec.Offer, nebula: nebulaSession{send: spec.Send, recv: spec.Recv},
 	}
-	t.replaces = t.peer.primary != nil
+	t.replaces = t.peer.primary.Load() != nil
 	p.peers.noticePause(now)
 	t.validation.paused.Store(p.peers.paused.Load())
 	t.path.Store(new(spec.Path))
