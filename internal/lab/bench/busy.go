@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,10 +18,8 @@ import (
 func busyGrid() (grid []Case) {
 	for _, clients := range []int{16, 100, 300, 1000} {
 		cell := func(name, about string) Case {
-			c := steady(fmt.Sprintf("busy/%d/%s", clients, name), fmt.Sprintf("%d clients pull files by Zipf's law from a server on two cores, %s", clients, about),
-				lab.Options{Hosts: 1 + clients}, busyClients)
-			c.cores, c.apart, c.server, c.role, c.noIdeal = 2, true, true, asServer, true
-			return c
+			about = fmt.Sprintf("%d clients pull files by Zipf's law from a server on two cores, %s", clients, about)
+			return busyClients{count: clients, largest: 64 << 20}.apply(steady(fmt.Sprintf("busy/%d/%s", clients, name), about, lab.Options{}, nil))
 		}
 		shaped, starved := cell("shaped", "over 8 × 250 Mbit/s"), cell("starved", "unshaped; their daemons share two cores")
 		shaped.lab.Path, starved.starved = lab.Path{Rate: 250 * lab.Mbit, Queue: 20 * ms}, true
@@ -33,23 +30,48 @@ func busyGrid() (grid []Case) {
 
 func asServer(first, _ *lab.Host, o *lab.DaemonOptions) { o.Peers = []*lab.Host{first} }
 
-// busyClients keeps every client pulling. The nth has 8/n connections, and at least one.
-func busyClients(ctx context.Context, t *trial) error {
-	server, err := traffic.Serve(t.end(0), 0, t.net.Options.Congestion)
-	if err != nil {
-		return err
-	}
-	defer server.Close()
-	var clients []traffic.Endpoint
+// busyClients keeps every client of the first host pulling files, or pushing them. The nth has 8/n connections, and at least one.
+type busyClients struct {
+	count int
+	push  bool
+	// largest is the size of the longest file. The trial waits for the last to end.
+	largest int64
+}
+
+// apply gives a case these hosts and this workload.
+func (b busyClients) apply(c Case) Case {
+	c.lab.Hosts, c.workload = 1+b.count, b.run
+	c.cores, c.apart, c.server, c.role, c.noIdeal = 2, true, true, asServer, true
+	return c
+}
+
+func (b busyClients) run(ctx context.Context, t *trial) error {
+	var readers []traffic.Endpoint
+	var sources []netip.AddrPort
+	serving := map[int]netip.AddrPort{}
 	for _, pair := range t.pairs() {
-		clients = append(clients, slices.Repeat([]traffic.Endpoint{t.end(pair.Client)}, max(8/pair.Client, 1))...)
+		from, to := pair.Server, pair.Client
+		if b.push {
+			from, to = to, from
+		}
+		if !serving[from].IsValid() {
+			server, err := traffic.Serve(t.end(from), 0, t.net.Options.Congestion)
+			if err != nil {
+				return err
+			}
+			defer server.Close()
+			serving[from] = server.Addr
+		}
+		for range max(8/pair.Client, 1) {
+			readers, sources = append(readers, t.end(to)), append(sources, serving[from])
+		}
 	}
 	var g errgroup.Group
 	var cores float64
 	if len(t.daemons) > 0 {
 		g.Go(func() (err error) { cores, err = t.watchServer(ctx); return err })
 	}
-	r, err := traffic.Zipf(ctx, clients, []netip.AddrPort{server.Addr}, traffic.ZipfOptions{MinSize: 1 << 20, MaxSize: 64 << 20, Duration: t.duration, Seed: t.seed, Grace: 5 * time.Minute})
+	r, err := traffic.Zipf(ctx, readers, sources, traffic.ZipfOptions{Paired: true, MinSize: 1 << 20, MaxSize: b.largest, Duration: t.duration, Seed: t.seed, Grace: 5 * time.Minute})
 	if err := cmp.Or(err, g.Wait()); err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ type custom struct {
 	roundTrip            time.Duration
 	paths, out, in       int
 	rivals               int
+	clients              busyClients
 	congestion, rivalTCP string
 }
 
@@ -40,6 +41,8 @@ func (c *custom) terms() *flag.FlagSet {
 	f.StringVar(&c.congestion, "tcp", "cubic", "their congestion control")
 	f.IntVar(&c.rivals, "rivals", 0, "another host's transfers, with no tunnel")
 	f.StringVar(&c.rivalTCP, "rival-tcp", "cubic", "their congestion control")
+	f.IntVar(&c.clients.count, "clients", 0, "hosts that pull files from a server on two cores, in place of those transfers")
+	f.BoolVar(&c.clients.push, "push", false, "whether they push them")
 	return f
 }
 
@@ -53,7 +56,7 @@ func CustomTerms() string {
 }
 
 func customCase(text string) (Case, error) {
-	var c custom
+	c := custom{clients: busyClients{largest: 8 << 20}}
 	terms := c.terms()
 	for term := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
 		name, value, _ := strings.Cut(term, "=")
@@ -65,10 +68,14 @@ func customCase(text string) (Case, error) {
 		}
 	}
 	switch {
-	case c.paths < 1 || c.out < 1 || !(c.mbit > 0) || min(c.in, c.rivals) < 0:
-		return Case{}, errors.New("paths, out and mbit must be above 0, and in and rivals at least 0")
+	case c.paths < 1 || c.out < 1 || !(c.mbit > 0) || min(c.in, c.rivals, c.clients.count) < 0:
+		return Case{}, errors.New("paths, out and mbit must be above 0, and in, rivals and clients at least 0")
 	case c.in > 0 && c.rivals > 0:
 		return Case{}, errors.New("in and rivals cannot both be set")
+	case c.clients.count > 0 && c.in+c.rivals > 0:
+		return Case{}, errors.New("clients cannot be set with in or rivals")
+	case c.clients.push && c.clients.count == 0:
+		return Case{}, errors.New("push needs clients")
 	}
 	p := c.path
 	p.Rate, p.Cross, p.Delay = lab.Rate(c.mbit)*lab.Mbit, lab.Rate(c.cross*c.mbit)*lab.Mbit, c.roundTrip/2
@@ -78,6 +85,9 @@ func customCase(text string) (Case, error) {
 	if c.rivals > 0 {
 		made.lab.Hosts, made.duration, made.warmUp, made.noIdeal = 3, 24*time.Second, 8*time.Second, true
 		made.workload = contest{others: c.rivals, ours: c.out, congestion: c.rivalTCP}.run
+	}
+	if c.clients.count > 0 {
+		made = c.clients.apply(made)
 	}
 	return made, nil
 }

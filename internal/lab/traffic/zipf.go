@@ -23,6 +23,7 @@ type ZipfOptions struct {
 	Think    time.Duration // mean pause between pulls
 	Duration time.Duration // no pull starts after this, or after the context ends
 	Grace    time.Duration // how long pulls in progress may take after that; default 10 s
+	Paired   bool          // the nth client pulls every file from the nth server
 	Seed     uint64
 }
 
@@ -90,6 +91,9 @@ func Zipf(ctx context.Context, clients []Endpoint, servers []netip.AddrPort, o Z
 			for starting.Err() == nil {
 				file := int(popularity.Uint64())
 				p := PullRecord{Client: w % len(clients), Server: file % len(servers), File: file, At: time.Since(r.Start)}
+				if o.Paired {
+					p.Server = p.Client % len(servers)
+				}
 				p.StreamResult = Pull(alive, clients[p.Client], servers[p.Server], o.Seed+uint64(file), o.fileSize(file))
 				mu.Lock()
 				for tick, n := range p.Timeline {
