@@ -1,8 +1,10 @@
 package mesh
 
 import (
+	"net/netip"
 	"time"
 
+	"laneway/internal/mesh/dial"
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
 	"laneway/internal/path"
@@ -49,6 +51,8 @@ func (l *liveness) stayReachable(t *hostmap.Tunnel, now mono.Time) {
 		k.next = l.Timers.New(func(now mono.Time) {
 			if l.needsKeepalives(t) {
 				k.next.Set(l.keepAlive(t, k, now))
+			} else {
+				l.regain(t.Peer.Addr, now)
 			}
 		})
 		k.next.Set(now)
@@ -83,4 +87,18 @@ func (l *liveness) keptAlive(t *hostmap.Tunnel, nonce uint64, now mono.Time) {
 		k.awaited, k.answered = 0, now
 		k.next.Set(now.Add(keepaliveGap))
 	}
+}
+
+// regain dials a lighthouse whose tunnel has ended until there is another. Nobody could reach this host before its next update.
+func (l *liveness) regain(addr netip.Addr, now mono.Time) {
+	if !l.discovery.IsLighthouse(addr) || l.Table.Primary(addr) != nil {
+		return
+	}
+	l.dialer.Reach(addr, dial.ForControl, func(t *hostmap.Tunnel, ended mono.Time) {
+		if t != nil {
+			l.discovery.UpdateSoon(ended)
+		} else {
+			l.Timers.New(func(now mono.Time) { l.regain(addr, now) }).Set(max(ended, now.Add(keepaliveGap)))
+		}
+	}, now)
 }

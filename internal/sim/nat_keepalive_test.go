@@ -106,7 +106,7 @@ func TestStreamBetweenTwoNATsResumesAfterAnOutageThatRenumbersItsReceiver(t *tes
 		s.run(20*second + s.upTo(20*second))
 		b.Move(netip.MustParseAddr("203.0.113.77"))
 		s.Net.Tap = nil
-		s.resume(time.Minute, []*sim.Flow{flow})
+		s.resume(promise, []*sim.Flow{flow})
 	})
 }
 
