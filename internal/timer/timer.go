@@ -2,11 +2,7 @@
 // the timers that are not due. It reads no clock.
 package timer
 
-import (
-	"container/heap"
-
-	"laneway/internal/mono"
-)
+import "laneway/internal/mono"
 
 // Queue holds the armed timers. The zero Queue is empty.
 type Queue struct {
@@ -17,11 +13,9 @@ type Queue struct {
 
 // Timer calls one function each time it comes due.
 type Timer struct {
-	queue  *Queue
-	fire   func(mono.Time)
-	at     mono.Time
-	serial uint64
-	place  int // in the heap; -1 when not armed
+	queue *Queue
+	fire  func(mono.Time)
+	place int // in the heap; -1 when not armed
 }
 
 // New returns a timer that is not armed.
@@ -53,7 +47,7 @@ const turn = 128
 // RunTurn is Run for a caller that has other work too. After it, Deadline may still be in the past.
 func (q *Queue) RunTurn(now mono.Time) {
 	for fired := 0; fired < turn && q.Deadline() <= now; fired++ {
-		t := q.armed[0]
+		t := q.armed[0].timer
 		t.Stop()
 		t.fire(now)
 	}
@@ -61,47 +55,71 @@ func (q *Queue) RunTurn(now mono.Time) {
 
 // Set replaces the deadline. mono.Never stops the timer.
 func (t *Timer) Set(at mono.Time) {
-	t.Stop()
-	if at != mono.Never {
-		t.queue.serial++
-		t.at, t.serial = at, t.queue.serial
-		heap.Push(&t.queue.armed, t)
+	if at == mono.Never {
+		t.Stop()
+		return
 	}
+	q := t.queue
+	if !t.Armed() {
+		t.place, q.armed = len(q.armed), append(q.armed, entry{})
+	}
+	q.serial++
+	q.armed.replace(t.place, entry{at, q.serial, t})
 }
 
 // Stop disarms the timer. A nil Timer is never armed.
 func (t *Timer) Stop() {
-	if t.Armed() {
-		heap.Remove(&t.queue.armed, t.place)
+	if !t.Armed() {
+		return
 	}
+	q := t.queue
+	last := len(q.armed) - 1
+	moved := q.armed[last]
+	q.armed[last], q.armed = entry{}, q.armed[:last]
+	if t.place < last {
+		q.armed.replace(t.place, moved)
+	}
+	t.place = -1
 }
 
 // Armed reports whether the timer has yet to fire.
 func (t *Timer) Armed() bool { return t != nil && t.place >= 0 }
 
-type timers []*Timer
+// timers is a heap with arity children to a node. With thousands of timers its cost is that of cache misses,
+// so it is shallower than container/heap's, and its entries hold the deadlines themselves.
+type timers []entry
 
-func (h timers) Len() int { return len(h) }
+const arity = 4
 
-func (h timers) Less(i, j int) bool {
-	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].serial < h[j].serial
+type entry struct {
+	at     mono.Time
+	serial uint64
+	timer  *Timer
 }
 
-func (h timers) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].place, h[j].place = i, j
+func (e entry) before(other entry) bool {
+	return e.at < other.at || e.at == other.at && e.serial < other.serial
 }
 
-func (h *timers) Push(x any) {
-	t := x.(*Timer)
-	t.place = len(*h)
-	*h = append(*h, t)
+// replace overwrites the entry at i, and sifts the new one up or down.
+func (h timers) replace(i int, e entry) {
+	for i > 0 && e.before(h[(i-1)/arity]) {
+		h.put(i, h[(i-1)/arity])
+		i = (i - 1) / arity
+	}
+	for {
+		next, first := i, e
+		for child := arity*i + 1; child <= min(arity*i+arity, len(h)-1); child++ {
+			if h[child].before(first) {
+				next, first = child, h[child]
+			}
+		}
+		h.put(i, first)
+		if next == i {
+			return
+		}
+		i = next
+	}
 }
 
-func (h *timers) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	t.place = -1
-	return t
-}
+func (h timers) put(i int, e entry) { h[i], e.timer.place = e, i }
