@@ -156,7 +156,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 		group.Go(func() error { p.control.work(ctx); return nil })
 	}
 	group.Go(func() error {
-		var bursts burstWatch
+		var trim trimmer
 		for tick := time.Tick(sweepPeriod); ; {
 			select {
 			case <-tick:
@@ -165,7 +165,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 				p.dns.Sweep(mono.Now())
 				p.tables.Check(mono.Now())
 				p.edge.ports.DiscardPunches()
-				if bursts.ended(readRuntime("/gc/heap/allocs:bytes")) {
+				if trim.due(readRuntime("/gc/heap/allocs:bytes"), readRuntime("/gc/heap/live:bytes")) {
 					go debug.FreeOSMemory() // which an upgrade must not wait for
 				}
 			case <-ctx.Done():

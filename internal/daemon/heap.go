@@ -5,29 +5,30 @@ import runtimemetrics "runtime/metrics"
 const (
 	// A sweep period is calm if it allocates less than calmBytes. After calmPeriods of them, the plane has let its idle keys go.
 	calmBytes   = 8 << 20
-	calmPeriods = 3
-	// A burst allocates at least burstBytes in periods that are not calm.
-	burstBytes = 64 << 20
+	calmPeriods = 2
+	// A collection takes time in proportion to the live heap. It pays for garbage of one part in garbageParts of that, and of minGarbage.
+	minGarbage, garbageParts = 12 << 20, 12
 )
 
-// burstWatch finds the end of a burst of allocation, such as a crowd's arrival. Go collects only as more is allocated, or
-// every two minutes, and returns pages more slowly still. A host that has gone quiet would keep its peak for minutes.
-type burstWatch struct {
-	total, burst uint64
-	calm         int
+// trimmer says when to collect the garbage and return its pages. Go collects only when the heap has grown by gcPercent, or every
+// two minutes, and keeps that many pages. That suits a burst, such as a crowd's arrival, but a calm host makes next to no garbage.
+type trimmer struct {
+	// allocated is the process's total at the last period, and trimmed at the last trim.
+	allocated, trimmed uint64
+	calm               int
 }
 
-// ended takes the bytes that the process has ever allocated, once in each sweep period.
-func (w *burstWatch) ended(total uint64) bool {
-	if w.calm++; total-w.total >= calmBytes {
-		w.calm, w.burst = 0, w.burst+total-w.total
+// due takes the bytes that the process has ever allocated, and those that are live, once in each sweep period.
+func (t *trimmer) due(allocated, live uint64) bool {
+	if t.calm++; allocated-t.allocated >= calmBytes {
+		t.calm = 0
 	}
-	if w.total = total; w.calm < calmPeriods {
+	t.allocated = allocated
+	if t.calm < calmPeriods || allocated-t.trimmed < max(minGarbage, live/garbageParts) {
 		return false
 	}
-	burst := w.burst
-	w.burst = 0
-	return burst >= burstBytes
+	t.trimmed = allocated
+	return true
 }
 
 // readRuntime returns one of Go's own figures. Unlike ReadMemStats, it does not stop the data path.

@@ -5,18 +5,29 @@ import (
 	"testing"
 )
 
-func TestHeapIsTrimmedOnceAfterALargeBurst(t *testing.T) {
-	var (
-		w     burstWatch
-		total uint64
-		trims []int
-	)
-	for period, megabytes := range []uint64{40, 1, 1, 1, 40, 1, 1, 1, 200, 1, 200, 1, 1, 1, 1, 1, 1, 1} {
-		if total += megabytes << 20; w.ended(total) {
-			trims = append(trims, period)
+func TestHeapIsTrimmedWhenCalmAndWorthIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		live      uint64
+		megabytes []uint64
+		want      []int
+	}{
+		"once after a burst":        {100, []uint64{200, 1, 200, 1, 1, 1, 1, 1, 1, 1}, []int{4}},
+		"as garbage trickles in":    {100, slices.Repeat([]uint64{3}, 10), []int{3, 7}},
+		"more rarely if it is long": {360, slices.Repeat([]uint64{3}, 10), []int{9}},
+		"never with no garbage":     {100, make([]uint64, 10), nil},
+	} {
+		var (
+			trim  trimmer
+			total uint64
+			trims []int
+		)
+		for period, megabytes := range c.megabytes {
+			if total += megabytes << 20; trim.due(total, c.live<<20) {
+				trims = append(trims, period)
+			}
 		}
-	}
-	if !slices.Equal(trims, []int{13}) {
-		t.Errorf("trimmed after the periods %v", trims)
+		if !slices.Equal(trims, c.want) {
+			t.Errorf("%s: trimmed after the periods %v, want %v", name, trims, c.want)
+		}
 	}
 }
