@@ -88,7 +88,7 @@ func (h *Host) Start(p StartParams, rand io.Reader) (*Attempt, error) {
 			return nil, err
 		}
 		a.opening.keys.ephemeral = ephemeral
-		a.Index = mark(ephemeral.PublicKey().Bytes())
+		a.Index = mark(ephemeral.public)
 	}
 	if p.Unmarked {
 		var raw [4]byte

@@ -1,7 +1,6 @@
 package handshake
 
 import (
-	"crypto/ecdh"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -19,7 +18,7 @@ type Host struct {
 	id     *pki.Identity
 	cipher config.Cipher
 	curve  curve
-	static *ecdh.PrivateKey
+	static *keyPair
 }
 
 // NewHost does the work that all of id's handshakes share.
@@ -29,7 +28,7 @@ func NewHost(id *pki.Identity, cipher config.Cipher) (*Host, error) {
 		h.curve = p256
 	}
 	var err error
-	if h.static, err = h.curve.NewPrivateKey(id.PrivateKey()); err != nil {
+	if h.static, err = h.curve.newKey(id.PrivateKey()); err != nil {
 		return nil, fmt.Errorf("host key: %w", err)
 	}
 	return h, nil

@@ -9,7 +9,7 @@ import (
 
 // Save returns what another process needs to read a's reply.
 func (a *Attempt) Save() handover.Attempt {
-	return handover.Attempt{Message: a.Message, Ephemeral: a.opening.keys.ephemeral.Bytes()}
+	return handover.Attempt{Message: a.Message, Ephemeral: a.opening.keys.ephemeral.private}
 }
 
 // Inherit makes an Attempt of another process's again. It fails if the host's certificate has changed since.
@@ -24,6 +24,6 @@ func (h *Host) Inherit(saved handover.Attempt) (*Attempt, error) {
 	}
 	n := h.curve.publicLen
 	a.marked, a.opening.payload = a.Index == mark(saved.Message[:n]), saved.Message[2*n:]
-	a.opening.keys.ephemeral, err = h.curve.NewPrivateKey(saved.Ephemeral)
+	a.opening.keys.ephemeral, err = h.curve.newKey(saved.Ephemeral)
 	return a, err
 }

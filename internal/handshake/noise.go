@@ -8,7 +8,6 @@
 package handshake
 
 import (
-	"crypto/ecdh"
 	"errors"
 	"fmt"
 	"io"
@@ -34,45 +33,13 @@ func splitKeys(first, second *noise.CipherState, initiator bool) Keys {
 	return Keys{Send: second.UnsafeKey(), Recv: first.UnsafeKey()}
 }
 
-// curve is a Diffie-Hellman group under its Noise name.
-type curve struct {
-	ecdh.Curve
-	name      string
-	publicLen int
-}
-
-var (
-	x25519 = curve{ecdh.X25519(), "25519", 32}
-	p256   = curve{ecdh.P256(), "P256", 65}
-)
-
-// generate draws a private key. It does not call GenerateKey, which ignores its
-// reader in favour of the system's.
-func (c curve) generate(rand io.Reader) (*ecdh.PrivateKey, error) {
-	var (
-		scalar [32]byte
-		err    error
-	)
-	// One P-256 scalar in 2^32 is out of range. More in a row is a broken reader.
-	for range 4 {
-		if _, err = io.ReadFull(rand, scalar[:]); err != nil {
-			break
-		}
-		var key *ecdh.PrivateKey
-		if key, err = c.NewPrivateKey(scalar[:]); err == nil {
-			return key, nil
-		}
-	}
-	return nil, fmt.Errorf("drawing an ephemeral key: %w", err)
-}
-
 // keyring is the noise.DHFunc of one handshake. Noise passes private keys around
-// as bytes, and turning bytes into an ecdh.PrivateKey costs as much as the
-// exchange itself. So Noise is given one-byte handles, and the keys stay here.
+// as bytes, and turning bytes into a key pair costs a scalar
+// multiplication. So Noise is given one-byte handles, and the keys stay here.
 type keyring struct {
 	curve     curve
-	static    *ecdh.PrivateKey
-	ephemeral *ecdh.PrivateKey // drawn when Noise first asks, unless set before
+	static    *keyPair
+	ephemeral *keyPair // drawn when Noise first asks, unless set before
 }
 
 const (
@@ -90,18 +57,30 @@ func (k *keyring) GenerateKeypair(rand io.Reader) (noise.DHKey, error) {
 			return noise.DHKey{}, err
 		}
 	}
-	return noise.DHKey{Private: []byte{ephemeralHandle}, Public: k.ephemeral.PublicKey().Bytes()}, nil
+	return noise.DHKey{Private: []byte{ephemeralHandle}, Public: k.ephemeral.public}, nil
 }
 
 func (k *keyring) DH(handle, public []byte) ([]byte, error) {
-	peer, err := k.curve.NewPublicKey(public)
-	if err != nil {
-		return nil, err
-	}
 	if handle[0] == staticHandle {
-		return k.static.ECDH(peer)
+		return k.static.exchange(public)
 	}
-	return k.ephemeral.ECDH(peer)
+	return k.ephemeral.exchange(public)
+}
+
+// lazyCipher expands its key for each use. Noise makes five ciphers in a handshake, of which two are used, once each.
+type lazyCipher struct {
+	noise.CipherFunc
+	key [32]byte
+}
+
+func (c lazyCipher) Cipher(key [32]byte) noise.Cipher { return lazyCipher{c.CipherFunc, key} }
+
+func (c lazyCipher) Encrypt(out []byte, n uint64, ad, plain []byte) []byte {
+	return c.CipherFunc.Cipher(c.key).Encrypt(out, n, ad, plain)
+}
+
+func (c lazyCipher) Decrypt(out []byte, n uint64, ad, sealed []byte) ([]byte, error) {
+	return c.CipherFunc.Cipher(c.key).Decrypt(out, n, ad, sealed)
 }
 
 // newState completes c with the cipher suite and the static key, if there is one.
@@ -110,9 +89,9 @@ func (k *keyring) newState(cipher config.Cipher, c noise.Config) (*noise.Handsha
 	if cipher == config.CipherChaChaPoly {
 		aead = noise.CipherChaChaPoly
 	}
-	c.CipherSuite = noise.NewCipherSuite(k, aead, noise.HashSHA256)
+	c.CipherSuite = noise.NewCipherSuite(k, lazyCipher{CipherFunc: aead}, noise.HashSHA256)
 	if k.static != nil {
-		c.StaticKeypair = noise.DHKey{Private: []byte{staticHandle}, Public: k.static.PublicKey().Bytes()}
+		c.StaticKeypair = noise.DHKey{Private: []byte{staticHandle}, Public: k.static.public}
 	}
 	return noise.NewHandshakeState(c)
 }
