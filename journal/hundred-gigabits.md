@@ -78,7 +78,7 @@ On the Zen 3 a bare pipe, with no firewall or order, had carried 40 to 48 Gbit/s
 
 | Tried | Result |
 |---|---|
-| Two workers for any socket with a backlog | Zen 3: the same rate for 11% more CPU a byte. Zen 5: 66 (65–68) against 61 (46–67), for 7% more. Worth trying again on real cores |
+| Two workers for any socket with a backlog | Zen 3: the same rate for 11% more CPU a byte. Zen 5: 66 (65–68) against 61 (46–67), for 7% more. [A later trial](sharing-a-socket.md) gained 1.15 times |
 | 16 lanes | `unshaped32` 1.13 and 1.24 in rate, `fabric100` 1.0 and 1.08, on a busy machine. `lanes.count` gives it |
 | Reads of 260 KiB, 1 MiB, 2 MiB | 0.94, 1.0, 1.04 per CPU with 8 transfers, and 0.96 to 0.99 with 32 |
 | Workers locked to threads | 0.98 |
