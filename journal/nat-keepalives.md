@@ -1,0 +1,35 @@
+# Keepalives in place of standby paths
+
+## The problem
+
+Only a host behind a NAT can open a path in it. If its one path from a lighthouse dies while it is idle, nobody can tell it so.
+It used to keep up to three standby paths open. A host with light traffic to one peer then held 5 sessions, against a target of 2, and the standby paths could all be dead too.
+
+## The design
+
+After 1.5 s of silence, a host that may be filtered asks each Laneway in `static_host_map` for an echo (`mesh/reachable.go`). A miss starts a narrow search, and then full ones with back-off.
+The datagram is a bare header with a nonce, so that a lighthouse's data threads can answer it. It is not authenticated, so the reply goes only where the tunnel leads.
+
+Keepalives alone did not cure a NAT's new address: a stream into it still waited for up to 28 s. The host now also dials a lost lighthouse at once.
+
+## Figures
+
+All are from the simulation.
+
+| Case | Standby paths | Keepalives |
+|---|---|---|
+| Sessions, with one lighthouse and light traffic to one peer | 5 | 2 |
+| An idle host and one dead path: runs of 100 that miss 3 s | 1 | 0 |
+| The time to resume there | 0.5 s, behind NATs | 0.4 to 1.6 s, behind a stateful firewall |
+| A NAT's address changes in an outage, worst of 40 seeds | Up to `lighthouse.interval` | 2.64 s |
+| An idle host and seven paths of eight dead: misses of 50, if the NAT keeps ports | 33 | 25 |
+| The same, if it changes them | 37 | **42** |
+
+The last two rows were measured before a fix to the search's width. Under light traffic with seven paths dead, 4 and 17 runs of 40 miss, about as before.
+
+## What is left
+
+- An idle host costs 60 to 80 datagrams a minute. By arithmetic, a lighthouse of 10,000 such hosts answers 6,700 a second. That was not run.
+- `relay-pings`, and a NAT that is really full, were not measured again.
+- The new datagram has no fuzz target of its own.
+- `TestStallsTakeNoMoreNATSessions` fails on seed 4, with 25 sessions for 24, before this change too.
