@@ -4,7 +4,7 @@ Models wrote a script for each bug that they found from outside. Another ran the
 
 | Script | Result |
 |---|---|
-| 13 `operator-*` scripts | They stop with a Python error at once. They take their commands from the manual's Bash, which `laneway fleet` replaced |
+| 15 `operator-*` scripts | They stop with a Python error at once. They take their commands from the manual's Bash, which `laneway fleet` replaced |
 | `check-verdict-loss` | It wants loss named as the limit. With repair the verdict is `paths_full`, as `TestRepairedLossIsShownButNotBlamed` wants |
 | `check-dead-paths-from-nebula` | TCP stalled for 7.8 s. It fails at da8302b too |
 | `check-storm` | Tunnels took 6 s, for a limit of 4. In twelve more runs, with outages of 2 to 20 s, they took 0.4 to 1.7 s, and da8302b 0.4 to 2.1. Not traced |
