@@ -15,7 +15,7 @@ It took turns with 3a0db58 on a quiet 32-vCPU VM, three times each, as the serve
 Shards also multiply the queue of handshakes and the probe budget, and on two cores the workers. Those gains were not told apart.
 
 **Shards gain little on two cores, and halve the arrival on eight.** One shard on eight cores was worse than on two, which nobody had guessed. The hub stayed overloaded after the arrival, as in a storm of probes, and so broke the promise of 3 s.
-The likely cause is that [back-pressure](back-pressure.md) then counted only how late events were read, and not late timers. It now counts both, **but these runs have not been repeated**.
+The likely cause is that [back-pressure](back-pressure.md) then counted only how late events were read, and not late timers. It now counts both, and [later runs of one shard](light-peer-profiles.md#a-path-dies) left at most 2 peers silent.
 
 **Not adopted yet.** The trial serves only callers that need nothing of each other. A product must also:
 

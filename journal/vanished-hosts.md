@@ -19,3 +19,5 @@ A peer whose `inactivity_timeout` is more than a minute above ours never finds t
 **Churn.** `lanelab crowd --peers 1000 --events churn --churn-for 45m`, once, on busy cores. Of 4,500 that vanished, 416 still had tunnels at the end, which is the last few minutes' worth.
 Resident memory, every 5 minutes, was 86, 89, 90, 92, 93, 94, 94, 95 and 96 MB. So it is **not quite level**, and the last 0.15 MB a minute was not traced.
 Newcomers were answered within 0.09 s. The slowest of 900 that took a vanished host's address with a new key took **1.02 s**, as if its first ping was lost. That was not traced either: in the simulation such a host loses nothing.
+
+A [later run of an hour](light-peer-profiles.md#profiles), with 500 peers, grew 0.02 MB a minute in its second half.
