@@ -33,3 +33,12 @@ The last two rows were measured before a fix to the search's width. Under light 
 - `relay-pings`, and a NAT that is really full, were not measured again.
 - The new datagram has no fuzz target of its own.
 - `TestStallsTakeNoMoreNATSessions` fails on seed 4, with 25 sessions for 24, before this change too.
+
+## Why it was taken back
+
+The code is in `experiments/unfinished/nat-keepalives.patch`. A model that wrote none of it found these by reading. None was reproduced, but the 3 s promise comes before the budget of sessions.
+
+- A lighthouse of da8302b sends no reflection, so an idle host has neither keepalives nor standby paths.
+- Only the periodic check starts keepalives, so none goes for about 5 s after a handshake or an upgrade.
+- Their timer outlives its tunnel by 1.5 s, and the redial depends on that.
+- `toPool` is not handed over, so after an upgrade a firewall could pass for an open host.

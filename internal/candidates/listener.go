@@ -24,13 +24,11 @@ const (
 
 // Listener decides when a receiver must look for its sender. A sender can take only the paths that the receiver's NAT or firewall
 // has open, which for light traffic is one. When that dies, the sender cannot say so, and only the receiver's own search opens others.
-// Three signs start one: a run of data stops, a keepalive is unanswered, or a lighthouse says that the peer seeks this host.
+// Two signs start one: a run of data stops, or a lighthouse says that the peer seeks this host.
 type Listener struct {
 	// Sought is when a lighthouse last said so, Probed when a sign last led to a probe with no data outstanding,
 	// and Requested when a message last left that needs an answer.
 	Sought, Probed, Requested mono.Time
-	// Breadth is what the last sign calls for.
-	Breadth path.Breadth
 
 	// The peer's latest run of data lasted from first to last, and was found to have stopped at missed.
 	first, last, missed mono.Time

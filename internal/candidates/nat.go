@@ -1,8 +1,6 @@
 package candidates
 
 import (
-	"time"
-
 	"laneway/internal/mono"
 	"laneway/internal/underlay"
 	"laneway/internal/wire"
@@ -68,30 +66,17 @@ func (ps *Set) AdjacentPorts() bool {
 	return furthest > 0 && furthest <= wire.AdjacentPorts
 }
 
-// MayBeFiltered reports whether a NAT or firewall of our own may keep out all but the paths that we open, toward a peer that answers keepalives.
-func (ps *Set) MayBeFiltered() bool {
-	return ps.Primary.Relay == nil && ps.Peer.Seen.IsValid() && (ps.OwnNAT != wire.NoNAT || !ps.admitsPool)
-}
-
-// CanTestFilter reports whether a probe from the peer's pool would show that this host has neither, as in RFC 5780, section 4.4.
-func (ps *Set) CanTestFilter(now mono.Time) bool {
-	const longestSession = 5 * time.Minute
-	return ps.OwnNAT == wire.NoNAT && (ps.toPool == 0 || now.Sub(ps.toPool) > longestSession)
-}
-
-// leadsToPool reports whether a route joins our listen port to the peer's pool.
-func (ps *Set) leadsToPool(route underlay.Path) bool {
-	return route.Port == 0 && SamePair(route, ps.Primary) && route.Addr != ps.Primary.Addr && route.Addr.Port() != ps.ListenPort
-}
-
-// InboundMayLapse reports whether the peer's base takes a session in our NAT that nothing else keeps open.
-func (ps *Set) InboundMayLapse() bool {
-	return ps.OwnNAT != wire.NoNAT && SamePair(ps.Inbound, ps.Primary) && !ps.Inbound.SameEnds(ps.Primary) && ps.Permitted(ps.Inbound)
-}
-
-// Samples returns a few routes from our pool, by which the peer can see how our NAT hands out its ports.
-func (ps *Set) Samples() []underlay.Path {
-	return []underlay.Path{ps.drawn(ps.poolRoute(0)), ps.drawn(ps.poolRoute(1))}
+// Alternates returns the first paths that a peer behind a NAT has shown. They are the spares that it keeps open, if it does.
+func (ps *Set) Alternates() (routes []underlay.Path) {
+	const mostSpares = 3
+	if pr := ps.Pairs[0]; pr.presumed {
+		for _, l := range pr.learnt {
+			if len(routes) < mostSpares && !l.route.SameEnds(ps.Primary) {
+				routes = append(routes, l.route)
+			}
+		}
+	}
+	return routes
 }
 
 // OnlyWayIn reports whether a route is one that a peer behind a NAT has opened. A search does better to repeat it than to try our pool.

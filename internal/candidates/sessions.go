@@ -116,9 +116,6 @@ func (s *Sessions) holds(route underlay.Path) bool {
 
 // Sent notes that something has left on a route.
 func (ps *Set) Sent(route underlay.Path, now mono.Time) {
-	if ps.leadsToPool(route) {
-		ps.toPool = now
-	}
 	if ps.OwnNAT != wire.ChangesPorts || !SamePair(route, ps.Primary) || route.SameEnds(ps.Primary) {
 		return
 	}

@@ -45,9 +45,6 @@ type Set struct {
 	Peer     wire.Reflection
 	OwnNAT   wire.NAT
 	requests requests
-	// admitsPool says that the peer's pool has reached our listen port unasked. toPool is when that port last sent to the pool, which opens a firewall to it.
-	admitsPool bool
-	toPool     mono.Time
 	// Inbound is the reverse of the path that the peer's last Report came by, which is its base's.
 	Inbound underlay.Path
 
@@ -124,7 +121,7 @@ func (ps *Set) SetPrimary(primary underlay.Path) {
 	others := slices.DeleteFunc(ps.Pairs, func(other *Pair) bool { return other == pr || other == ps.Pairs[0] || primary.Relay != nil })
 	pr.Route, pr.Proved = primary, true
 	ps.Primary, ps.Pairs, ps.links = primary, slices.Insert(others, 0, pr), nil
-	ps.SearchPorts, ps.admitsPool = pr.firstPorts(ps.host.Pool), false
+	ps.SearchPorts = pr.firstPorts(ps.host.Pool)
 }
 
 // Declare takes what the peer's Hello says.
@@ -327,7 +324,6 @@ func (ps *Set) Learn(from underlay.Path, theirCost int, now mono.Time) bool {
 		ps.links = nil // the primary path may not be the address that it was taken for
 	}
 	pr.theirCost = theirCost
-	ps.admitsPool = ps.admitsPool || ps.leadsToPool(from) && ps.CanTestFilter(now)
 	if !pr.Proved && len(pr.learnt) == 0 {
 		pr.Retry = path.Backoff{} // the peer has just opened its firewall to us
 	}
@@ -450,6 +446,29 @@ func (ps *Set) ToPort(port uint16) underlay.Path {
 	return route
 }
 
+// Standby returns the routes that are kept open in our NAT for the peer to send on, or to fall back on. If there are no spares yet, and
+// mayOpen allows, it draws n and has open tell the peer of each.
+func (ps *Set) Standby(n int, mayOpen func() bool, open func(underlay.Path)) []underlay.Path {
+	pr := ps.Pairs[0]
+	if pr.standby == nil && mayOpen() {
+		for place := 0; place < len(ps.host.Pool) && len(pr.standby) < n; place++ {
+			pr.reach = max(pr.reach, place+1)
+			if route := ps.drawn(ps.poolRoute(place)); route != ps.Primary {
+				pr.standby = append(pr.standby, route)
+				open(route)
+			}
+		}
+	}
+	kept := slices.Clone(pr.standby)
+	if in := ps.Inbound; ps.OwnNAT != wire.NoNAT && SamePair(in, ps.Primary) && !in.SameEnds(ps.Primary) && !slices.Contains(kept, in) {
+		kept = append(kept, in)
+	}
+	return slices.DeleteFunc(kept, func(route underlay.Path) bool { return !ps.Permitted(route) })
+}
+
+// ForgetStandby has the next call of Standby draw anew.
+func (ps *Set) ForgetStandby() { ps.Pairs[0].standby = nil }
+
 // Expedite lets the next Refresh run at once.
 func (ps *Set) Expedite() { ps.refreshes = path.Backoff{} }
 
@@ -462,7 +481,6 @@ func (ps *Set) poolRoute(place int) underlay.Path {
 func (ps *Set) Succeed(old *Set, now mono.Time) {
 	ps.Declare(old.ListenPort, old.Offer)
 	ps.Reflect(old.Peer)
-	ps.toPool = old.toPool
 	ps.Inherit(old.Save(), now)
 	if pr, was := ps.Pairs[0], old.Pairs[0]; ps.OwnNAT != wire.NoNAT || old.Closed() {
 		pr.first, pr.reach, ps.SearchPorts = was.first, was.reach, old.SearchPorts

@@ -86,11 +86,8 @@ func TestLearntPairsAreBoundedAndMakeRoom(t *testing.T) {
 func TestOnlyPermittedPathsAreKeptOpen(t *testing.T) {
 	ps := newSet()
 	open := underlay.Path{Port: 1, Addr: ps.Primary.Addr}
-	ps.OwnNAT, ps.Inbound = wire.KeepsPorts, open
-	if !ps.InboundMayLapse() {
-		t.Errorf("%v is not kept open", open)
-	}
-	if ps.Allow = func(netip.Addr) bool { return false }; ps.InboundMayLapse() {
-		t.Errorf("%v is kept open, though it is forbidden", open)
+	ps.Pairs[0].standby = []underlay.Path{{Port: 2, Addr: netip.MustParseAddrPort("192.0.2.66:4242")}, open}
+	if got := ps.Standby(2, nil, nil); len(got) != 1 || got[0] != open {
+		t.Errorf("%v are kept open, want only %v", got, open)
 	}
 }

@@ -67,13 +67,13 @@ func newInbox() *inbox {
 }
 
 func classOf(e plane.Event) class {
-	if e.Tunnel != nil && e.Kind != plane.EventKeepalive {
+	if e.Tunnel != nil {
 		return classLive
 	}
 	switch e.Kind {
 	case plane.EventHandshake:
 		return classHandshake
-	case plane.EventRecvError, plane.EventUnknownIndex, plane.EventKeepalive:
+	case plane.EventRecvError, plane.EventUnknownIndex:
 		return classHint
 	case plane.EventWanted:
 		return classWanted

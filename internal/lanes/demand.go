@@ -142,9 +142,13 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 }
 
 func (k *driver) heardHello(msg *wire.Hello, from plane.Path) {
+	searchPorts := k.greeting.peer.SearchPorts
 	if k.greeting.heard(msg) {
 		k.paths.Declare(msg.Port, msg.Addresses)
 		k.paths.Reflect(msg.Reflection)
+		if !slices.Equal(searchPorts, msg.SearchPorts) { // the peer draws them anew when it forgets our paths
+			k.paths.ForgetStandby()
+		}
 	}
 	if msg.Ask && !slices.Contains(k.greeting.askers, from) {
 		k.greeting.askers = append(k.greeting.askers, from)

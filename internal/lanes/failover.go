@@ -115,7 +115,7 @@ func (f *failover) view(now mono.Time) path.View {
 	v := path.View{
 		Source: f, Budget: f.host.Budget, Lanes: f.inUse[:0], Wanted: f.greeting.wanted(), Hurry: f.demand.heavy, Fixed: f.relayed(),
 		DeadPaths: f.host.deadPaths.recent(now), Timeout: f.timeout(), Overloaded: f.delay.overloaded() && f.lanes[0].isFull(now),
-		Breadth: f.senderWatch.breadth(), Size: f.mtu.size(), Passed: f.mtu.passed, Spoke: f.tunnel.Activity().DataSpoke,
+		Size: f.mtu.size(), Passed: f.mtu.passed, Spoke: f.tunnel.Activity().DataSpoke,
 	}
 	// Lanes that no flow waits for are not probed for until they are open, so the peer's queue of handshakes paces the probes too.
 	if now.Sub(f.demand.lastHeavy) > slowInterval {

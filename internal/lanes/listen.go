@@ -28,7 +28,7 @@ func (sw *senderWatch) watchStream(now mono.Time) mono.Time {
 	}
 	stopped, due := listener.Stopped(act, sw.host.lag.delay(now), now)
 	if stopped {
-		sw.listen(path.Shared, now)
+		sw.listen(now)
 	}
 	return due
 }
@@ -42,36 +42,24 @@ func (m *Manager) Sought(t *plane.Tunnel, now mono.Time) {
 	if k.paths.OwnNAT != wire.NoNAT { // so the peer is alive, and depends on the width of our search
 		k.manager.Urged = now
 	}
-	k.senderWatch.listen(path.Shared, now)
+	k.senderWatch.listen(now)
 	k.wake(now)
 }
 
-// MissedKeepalive takes word that one is overdue, after so many searches that have brought no answer. The first is narrow: the
-// peer may be a lighthouse that has paused, with thousands of hosts to search for it.
-func (m *Manager) MissedKeepalive(t *plane.Tunnel, searches int, now mono.Time) {
+// Standby returns the routes, with n spares, to keep open in our NAT with punches, as an idle host gets neither sign unless some path is open.
+// The peer learns of each from one probe.
+func (m *Manager) Standby(t *plane.Tunnel, n int, now mono.Time) []plane.Path {
 	k := m.links[t]
-	if k == nil || k.base().MayHaveFailed(now) {
-		return
+	if k == nil || k.relayed() {
+		return nil
 	}
-	breadth := path.Shared
-	if searches == 0 {
-		breadth = path.Sparing
-	}
-	k.senderWatch.listen(breadth, now)
-	k.wake(now)
-}
-
-// breadth returns that of a search. Only one with no data behind it may be narrow.
-func (sw *senderWatch) breadth() path.Breadth {
-	if sw.listener.Breadth != path.Shared && sw.listening() {
-		return sw.listener.Breadth
-	}
-	return path.Shared
+	return k.paths.Standby(n,
+		func() bool { return k.host.Budget.Spend(path.Handshake, n, 0, now) },
+		func(route plane.Path) { k.puncher.punch([]plane.Path{route}, now) })
 }
 
 // listen sends a probe that is awaited as data is. Its answer comes by the peer's path, so a search follows if that is dead.
-func (sw *senderWatch) listen(breadth path.Breadth, now mono.Time) {
-	sw.listener.Breadth = breadth
+func (sw *senderWatch) listen(now mono.Time) {
 	if p := sw.base(); !p.MayHaveFailed(now) && sw.host.Budget.Spend(path.Handshake, 1, 0, now) {
 		sw.probe(p, wire.Probe{}, 0, now)
 		p.Sent(now.Add(sw.delay.allowed()))

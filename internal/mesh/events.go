@@ -28,10 +28,6 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 		m.recvErrors.handle(e.Header, e.From, now)
 	case plane.EventUnknownIndex:
 		m.handleUnknownIndex(e, now)
-	case plane.EventKeepalive:
-		if t := m.table.Find(e.Tunnel); t != nil {
-			m.liveness.keptAlive(t, e.Header.Counter, now)
-		}
 	case plane.EventWanted:
 		if m.table.Primary(e.Addr) == nil && !m.dialer.Start(e.Addr, dial.ForData, 0, now) {
 			m.plane.Abandon(e.Addr, now, now)

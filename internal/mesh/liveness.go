@@ -63,8 +63,6 @@ type livenessState struct {
 	// sought is when the lighthouses were first asked where the peer is, since the symptom began, or 0. requery follows that up.
 	sought  mono.Time
 	requery *timer.Timer
-	// queryLost says that some lighthouse has left that query unanswered.
-	queryLost bool
 	// heard is Activity.Heard as it was when we last looked, while there is a symptom.
 	heard mono.Time
 	// asked is Activity.Heard as of the peer's last test request.
@@ -156,7 +154,6 @@ func (l *liveness) check(t *hostmap.Tunnel, now mono.Time) {
 		l.verify(t, hostmap.Unheard, now)
 	}
 	l.punch(t, spoke, now)
-	l.stayReachable(t, now)
 	// An idle peer needs our new certificate too, before the old one ends or its CA is removed.
 	if heard || l.superseded(t) {
 		l.renew(t, now)
@@ -203,13 +200,29 @@ func (l *liveness) punch(t *hostmap.Tunnel, spoke bool, now mono.Time) {
 			}
 		}
 	}
-	if c := l.lanes.Candidates(t.Tunnel); c != nil && l.Self.Config.Punchy.Punch && c.InboundMayLapse() {
-		paths = append(paths, c.Inbound)
+	if l.Self.Config.Punchy.Punch {
+		paths = append(paths, l.lanes.Standby(t.Tunnel, l.standbyPaths(t), now)...)
 	}
 	for _, to := range paths {
 		l.Out.Count.Punches++
 		l.Plane.SendRaw(to, []byte{1}, now)
 	}
+}
+
+// standbyPaths returns how many spare paths a peer is shown. Any lighthouse can have this host open more, so they share
+// the work of keeping four ways in, which all take one dead route of eight with a pair's own once in 4,096 times.
+func (l *liveness) standbyPaths(t *hostmap.Tunnel) int {
+	if !l.discovery.IsStatic(t.Peer.Addr) { // so it can have a lighthouse notify us
+		return 0
+	}
+	const waysIn = 4
+	lighthouses := 0
+	for _, addr := range l.Self.Config.Lighthouse.Hosts {
+		if t := l.Table.Primary(addr); t != nil && !t.Quirks().SinglePath {
+			lighthouses++
+		}
+	}
+	return max(1, waysIn/max(lighthouses, 1)-1)
 }
 
 // renew starts a handshake beside a tunnel whose keys or certificate are old.
@@ -392,21 +405,17 @@ func (l *liveness) awaitAnswer(t *hostmap.Tunnel, isRelay bool, asked mono.Time)
 // requery repeats a query that may have met a dead path itself. Only a lighthouse can have a peer behind a NAT open another way in.
 func (l *liveness) requery(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
-	waited := now.Sub(p.sought)
-	if waited < repeatWait {
-		p.queryLost = l.checkLighthouses(p.sought, now)
-	} else if p.queryLost {
-		p.queryLost = false
+	due := p.sought.Add(repeatWait)
+	if now >= due {
 		l.discoverer.query(t.Peer.Addr, now)
+		return
 	}
-	// A peer that was being sent to misses the stream. An idle one must be told, and may first have to find that its path from the lighthouse is dead too.
-	c := l.lanes.Candidates(t.Tunnel)
-	idle := c != nil && c.Peer.NAT != wire.NoNAT && p.sought.Sub(t.Activity().Heard) > wasIdle
-	if idle {
+	// A peer that was being sent to misses the stream. An idle one must be told, and the lighthouse's own path to it may be dead too.
+	if c := l.lanes.Candidates(t.Tunnel); c != nil && c.Peer.NAT != wire.NoNAT && p.sought.Sub(t.Activity().Heard) > wasIdle {
 		l.rendezvous.Call(t.Peer.Addr, wire.NeedPunch, now)
 	}
-	if p.queryLost || idle && waited < keepaliveGap {
-		p.requery.Set(now.Add(repeatWait - queryWait))
+	if l.checkLighthouses(p.sought, now) {
+		p.requery.Set(due)
 	}
 }
 

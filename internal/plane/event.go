@@ -38,8 +38,6 @@ const (
 	EventOvertaken
 	// EventUnvalidated says that packets are waiting for Tunnel to be Validated.
 	EventUnvalidated
-	// EventKeepalive is the unauthenticated reply to one of Tunnel's: Header.
-	EventKeepalive
 )
 
 // Event is something for the control plane. Its Tunnel may since have been removed.

@@ -28,8 +28,7 @@ type Inbound struct {
 	decryptBuffer decryptBuffer
 	delivery
 	streamReader
-	queries        queries
-	keepaliveReply [1]GSOBatch
+	queries queries
 	// answers sends the firewall's rejects, and the answers to pings that there is no device for.
 	answers *Outbound
 	unframing
@@ -116,9 +115,6 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 			p.notify(Event{Kind: EventRecvError, Tunnel: p.early.probes.get(h.Index &^ ProbeIDs), Header: h, From: *from})
 		}
 		return false
-	case h.Type == wire.TypeKeepalive:
-		in.keepalive(h, b, now)
-		return false
 	case len(b) < h.ClearLen()+wire.TagLen:
 		p.drop(DropBadHeader, 1)
 		return false
@@ -195,7 +191,7 @@ func (in *Inbound) openBatch() {
 // known reports whether h has a type and subtype that mean something.
 func known(h wire.Header) bool {
 	switch h.Type {
-	case wire.TypeData, wire.TypeTest, wire.TypeKeepalive:
+	case wire.TypeData, wire.TypeTest:
 		return h.Subtype <= 1
 	case wire.TypeLaneData:
 		return true

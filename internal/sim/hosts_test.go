@@ -109,14 +109,17 @@ func TestIdleTunnelSendsOnlyPunches(t *testing.T) {
 		a.Config.Lanes.Open, a.Config.Punchy.Punch = config.OpenOnDemand, true
 		s.nothingLost(s.talk(a, b))
 		s.run(time.Minute)
-		punches := map[uint16]int{}
+		punches, paths := map[uint16]int{}, 4 // three are spares
+		if b.Nebula {
+			paths = 1
+		}
 		s.Net.Tap = func(d sim.Datagram) bool {
 			s.want(len(d.Data) == 1, "an idle host sent %x", d.Data)
 			punches[d.From.Port()]++
 			return true
 		}
 		s.run(100 * second)
-		s.want(len(punches) == 1 && punches[sim.ListenPort] > 0, "the punches by port are %v", punches)
+		s.want(len(punches) == paths && punches[sim.ListenPort] > 0, "the punches by port are %v", punches)
 		for port, n := range punches {
 			s.want(n >= 18 && n <= 20, "%d punches from port %d in 100 s", n, port)
 		}

@@ -117,13 +117,14 @@ func TestFullNATCostsOnlySpeed(t *testing.T) {
 	}
 }
 
-func TestLightTrafficTakesTwoNATSessions(t *testing.T) {
+func TestLightTrafficTakesTwoNATSessionsAPeer(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		server, client, _ := s.behindNATs(sim.NoNAT, sim.RandomNAT)
+		client.UseLighthouse(s.AddHost("second hub"))
 		s.introduce(client, server)
 		s.AddFlow(client, server, second, 100)
 		s.AddFlow(server, client, second, 100)
 		s.run(25 * second)
-		s.want(client.NATSessions() == 2, "the client holds %d sessions, want one to its peer and one to its lighthouse", client.NATSessions())
+		s.want(client.NATSessions() == 5, "the client holds %d sessions, want one to its peer and two to each lighthouse", client.NATSessions())
 	})
 }

@@ -28,7 +28,7 @@ type Index uint32
 // Type is the kind of a datagram.
 type Type uint8
 
-// The last three types are sent only to hosts known to run Laneway.
+// The last two types are sent only to hosts known to run Laneway.
 const (
 	TypeHandshake Type = iota
 	TypeData
@@ -39,18 +39,16 @@ const (
 	TypeRelayControl
 	TypeLaneData
 	TypeLaneControl
-	TypeKeepalive
 )
 
 // Subtype qualifies a Type.
 type Subtype uint8
 
-// The subtypes of TypeData, TypeTest and TypeKeepalive. Zero is the only one of other Nebula types.
+// The subtypes of TypeData and TypeTest. Zero is the only one of other Nebula types.
 const (
-	SubtypeRelayFrame     Subtype = 1
-	SubtypeTestRequest    Subtype = 0
-	SubtypeTestReply      Subtype = 1
-	SubtypeKeepaliveReply Subtype = 1
+	SubtypeRelayFrame  Subtype = 1
+	SubtypeTestRequest Subtype = 0
+	SubtypeTestReply   Subtype = 1
 )
 
 // Header starts every datagram. On a sealed one it is the associated data.
