@@ -66,6 +66,10 @@ var pairCases = []Case{
 	{"wan40", "8 transfers on 8 x 200 Mbit/s, round trip 40 ms, 12 ms queues", Figure{}, fixed(Scenario{Paths: equal(8, 200, 40*ms, 12*ms), Transfers: 8})},
 	{"wan80", "the same at 80 ms", Figure{}, fixed(Scenario{Paths: equal(8, 200, 80*ms, 12*ms), Transfers: 8})},
 	{"random", "a whole network and its flows, drawn from the seed", Figure{}, drawNetwork},
+	{"wan", "long, lossy or policed paths, drawn from the seed; the ideal's lose nothing", Figure{}, drawWAN},
+	{"near-policers", "8 transfers from idle on 8 policers of 250 Mbit/s with buckets of 5 ms, round trip 0.2 ms", Figure{}, fixed(Scenario{
+		Paths: edited(equal(8, 250, ms/5, 5*ms), func(_ int, p *Path) { p.Policer = true }), Transfers: 8, End: 4 * second,
+	})},
 	{"pauses", "8 transfers on 8 x 500 Mbit/s; each host stops for 3 ms at a time, a sixth of the time", Figure{}, fixed(Scenario{
 		Paths: equal(8, 500, ms/5, 5*ms), Transfers: 8, Freeze: 3 * ms, From: second, End: 5 * second,
 	})},

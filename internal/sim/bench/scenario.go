@@ -53,6 +53,8 @@ type Scenario struct {
 	Stripe bool
 	// OneLink gives the ideal one path in place of all.
 	OneLink bool
+	// CleanIdeal spares the ideal the paths' random loss.
+	CleanIdeal bool
 	// Goodput and most figures are measured from From until the End.
 	From, End time.Duration
 }

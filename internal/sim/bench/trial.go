@@ -53,6 +53,9 @@ func (s *Scenario) Run(subject Subject, seed uint64, timeline io.Writer) *Outcom
 	if s.OneLink && subject == Ideal {
 		s = s.onOneLink()
 	}
+	if s.CleanIdeal && subject == Ideal {
+		s = s.withoutLoss()
+	}
 	t := &trial{Scenario: s, World: sim.New(seed, len(s.Paths)), subject: subject, seed: seed, near: &sim.Site{}, far: &sim.Site{}}
 	if timeline != nil {
 		t.LogTo(timeline, func() time.Duration { return t.Elapsed() - t.began })
