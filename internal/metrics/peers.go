@@ -138,7 +138,7 @@ func (l *ledger) samples(s *api.Status, patterns []string) []sample {
 		all = append(all, a.samples("peer_", label{"peer", key[0]}, label{"addr", key[1]})...)
 		a.members = nil
 	}
-	return all
+	return append(all, laneSamples(s.Peers, l.peers)...)
 }
 
 // makeRoom closes the accounts of peers that have gone or are not named and, if
