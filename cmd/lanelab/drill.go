@@ -49,6 +49,7 @@ A fault is KIND:TARGET@START+LENGTH, timed from the start of the load:
   lighthouse:east@30s+1m   kill a site's lighthouse
   cut:west@50s+15s         part a site from the others
   restart:north@100s+5s    kill every daemon of a site
+  revoke:east@85s+5s       blocklist one host, which must be shut out 5 s later
 
 By default there are two blackholes and one of each of the others.`,
 		Args: cobra.MinimumNArgs(2),

@@ -49,6 +49,9 @@ func Check(plan *Plan, records []*Record) (*Result, error) {
 	for i := range verdicts {
 		verdicts[i].Notes = nil // they would cover only the pairs within a site
 	}
+	if plan.count(Outcast) > 0 {
+		verdicts = append(verdicts, shutOut(plan, all.Meetings))
+	}
 	return &Result{Verdicts: verdicts, Summary: summary}, nil
 }
 

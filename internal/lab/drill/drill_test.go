@@ -43,9 +43,13 @@ func TestPlanDealsEveryRole(t *testing.T) {
 		if !h.Laneway {
 			nebula++
 		}
-		if h.Lighthouse {
+		if h.Role == Finder {
 			lighthouses++
-		} else if from := p.previous(h); from == h || p.Hosts[h.Next].Lighthouse {
+		}
+		if h.Role != Worker {
+			continue
+		}
+		if from := p.previous(h); from == h || p.Hosts[h.Next].Role != Worker {
 			t.Errorf("%s hears from %s and sends to %s", h.Name, from.Name, p.Hosts[h.Next].Name)
 		}
 	}
@@ -65,7 +69,7 @@ func TestBadOptionsNameTheCause(t *testing.T) {
 		"site must be":       func(o *Options) { o.Faults[3].Target = "d" },
 		"path must be":       func(o *Options) { o.Faults[0].Target = "8" },
 		"within the load":    func(o *Options) { o.Faults[0].For = time.Hour },
-		"at the same time":   func(o *Options) { o.Faults[4].Target = "a" },
+		"at the same time":   func(o *Options) { o.Faults[5].Target = "a" },
 	} {
 		o := testOptions()
 		spoil(&o)
@@ -125,8 +129,25 @@ func TestCheckMatchesPacketsAcrossMachines(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if v := result.Verdicts[len(result.Verdicts)-1]; v.Held() == broken {
+		if v := result.Verdicts[5]; v.Held() == broken {
 			t.Errorf("%d sent and 2 delivered: %+v", sent, v)
+		}
+	}
+}
+
+func TestRevokedHostMustGoUnanswered(t *testing.T) {
+	p := testPlan(t)
+	pair := chaos.Pair{From: "a-1", To: p.Hosts[slices.IndexFunc(p.Hosts, func(h Host) bool { return h.Laneway && h.Role == Worker })].Name}
+	for name, c := range map[string]struct {
+		before, after time.Duration
+		held          bool
+	}{
+		"shut out":      {time.Second, 0, true},
+		"let in":        {time.Second, time.Second, false},
+		"never reached": {0, 0, false},
+	} {
+		if v := shutOut(p, []Meeting{{pair, AtStart, c.before}, {pair, WhenRevoked, c.after}}); v.Held() != c.held {
+			t.Errorf("%s: %+v", name, v)
 		}
 	}
 }

@@ -24,6 +24,7 @@ const (
 	Lighthouse Kind = "lighthouse" // a site's lighthouse is killed, and later started
 	Cut        Kind = "cut"        // a site can reach no other
 	Restart    Kind = "restart"    // every daemon of a site is killed, and later started
+	Revoke     Kind = "revoke"     // one host of a site is blocklisted for good, and must be shut out by the fault's end
 )
 
 // Fault is one thing that goes wrong for a while.
@@ -64,6 +65,7 @@ func StandardFaults(machines []Machine, load time.Duration) []Fault {
 		{Blackhole, "1", 5 * part, 2 * part},
 		{Lighthouse, site(0), 8 * part, 20 * part},
 		{Cut, site(1), 10 * part, 3 * part},
+		{Revoke, site(0), 17 * part, part},
 		{Restart, site(2), 20 * part, part},
 	}
 }
@@ -74,12 +76,12 @@ func (f Fault) validate(o Options) error {
 		if path, err := strconv.Atoi(f.Target); err != nil || path < 0 || path >= paths {
 			return fmt.Errorf("fault %v: the path must be from 0 to %d", f, paths-1)
 		}
-	case Lighthouse, Cut, Restart:
+	case Lighthouse, Cut, Restart, Revoke:
 		if !slices.Contains(o.sites(), f.Target) {
 			return fmt.Errorf("fault %v: the site must be one of %v", f, o.sites())
 		}
 	default:
-		return fmt.Errorf("fault %v: the kind must be %s, %s, %s or %s", f, Blackhole, Lighthouse, Cut, Restart)
+		return fmt.Errorf("fault %v: the kind must be %s, %s, %s, %s or %s", f, Blackhole, Lighthouse, Cut, Restart, Revoke)
 	}
 	if f.At < 0 || f.For <= 0 || f.At+f.For > o.Load {
 		return fmt.Errorf("fault %v: it must lie within the load's %v", f, o.Load)
@@ -101,11 +103,14 @@ func (r *run) inflict(ctx context.Context, f Fault) error {
 		return nil
 	}
 	r.Say(f.String())
+	if f.Kind == Revoke {
+		return r.revoke(ctx, f)
+	}
 	end := r.plan.WarmUp + f.At + f.For
 	if f.kills() {
 		var group errgroup.Group
 		for _, h := range r.hosts {
-			if h.Site == f.Target && (f.Kind == Restart || h.Lighthouse) {
+			if h.Site == f.Target && (h.Role == Finder || h.Role == Worker && f.Kind == Restart) {
 				group.Go(func() error { return r.restart(ctx, h, end) })
 			}
 		}
@@ -137,7 +142,9 @@ func (r *run) dropRules(f Fault) []rule {
 func (r *run) restart(ctx context.Context, h *host, at time.Duration) error {
 	outage := Outage{Host: h.Name, At: r.Now()}
 	h.restarting.Add(1)
+	h.changing.Lock()
 	h.process.Kill()
+	h.changing.Unlock()
 	var err error
 	if r.until(ctx, at) {
 		err = h.start(ctx)

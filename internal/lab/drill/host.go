@@ -29,7 +29,11 @@ type host struct {
 	binary      string
 	config, log string
 	api         *api.Client
-	process     *lab.Process
+	socket      string
+	// changing keeps a reload apart from a start or a kill.
+	changing  sync.Mutex
+	blocklist []string
+	process   *lab.Process
 	// restarting can outlast its fault by many seconds, as all of a busy machine's devices share one lock.
 	restarting sync.WaitGroup
 }
@@ -41,7 +45,7 @@ func (r *run) newHost(planned *Host) (*host, error) {
 	}
 	dir := r.gateway.lab.Dir
 	socket := filepath.Join(dir, fmt.Sprint(planned.Public.Port(), ".sock"))
-	h := &host{Host: planned, machine: ns.Machine, binary: r.Laneway, api: api.NewClient(socket), config: socket + ".yml", log: socket + ".log"}
+	h := &host{Host: planned, machine: ns.Machine, binary: r.Laneway, api: api.NewClient(socket), socket: socket, config: socket + ".yml", log: socket + ".log"}
 	h.api.Timeout = startLimit
 	h.serves = slices.ContainsFunc(r.plan.Popular, func(i int) bool { return &r.plan.Hosts[i] == planned })
 	if !h.Laneway {
@@ -50,19 +54,23 @@ func (r *run) newHost(planned *Host) (*host, error) {
 	if r.Logs != "" {
 		h.log = filepath.Join(r.Logs, h.Overlay.String()+".log")
 	}
-	text, err := yaml.Marshal(r.plan.config(planned, socket))
+	return h, r.configure(h)
+}
+
+func (r *run) configure(h *host) error {
+	text, err := yaml.Marshal(r.plan.config(h))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return h, os.WriteFile(h.config, text, 0o600)
+	return os.WriteFile(h.config, text, 0o600)
 }
 
 // config is untuned, and the same for both kinds of daemon.
-func (p *Plan) config(h *Host, socket string) map[string]any {
+func (p *Plan) config(h *host) map[string]any {
 	type section = map[string]any
 	static, lighthouses := section{}, []string{}
 	for _, l := range p.Hosts {
-		if l.Lighthouse && !h.Lighthouse {
+		if l.Role == Finder && h.Role != Finder {
 			static[l.Overlay.String()], lighthouses = []string{l.Public.String()}, append(lighthouses, l.Overlay.String())
 		}
 	}
@@ -72,10 +80,10 @@ func (p *Plan) config(h *Host, socket string) map[string]any {
 	}
 	allowAll := []section{{"port": "any", "proto": "any", "host": "any"}}
 	return section{
-		"pki":             section{"ca": p.CA, "cert": h.Cert, "key": h.Key},
+		"pki":             section{"ca": p.CA, "cert": h.Cert, "key": h.Key, "blocklist": h.blocklist},
 		"static_host_map": static,
 		"lighthouse": section{
-			"am_lighthouse": h.Lighthouse, "hosts": lighthouses,
+			"am_lighthouse": h.Role == Finder, "hosts": lighthouses,
 			// The private address means something else on every other machine.
 			"local_allow_list": section{"0.0.0.0/0": false, "::/0": false},
 		},
@@ -83,7 +91,7 @@ func (p *Plan) config(h *Host, socket string) map[string]any {
 		"tun":      section{"dev": lab.TUN},
 		"firewall": section{"inbound": allowAll, "outbound": allowAll},
 		"lanes":    section{"open": open, "ports": fmt.Sprintf("%d-%d", port+1, port+poolPorts)},
-		"control":  section{"socket": socket},
+		"control":  section{"socket": h.socket},
 	}
 }
 
@@ -91,6 +99,8 @@ func (h *host) endpoint() traffic.Endpoint { return h.machine.At(h.Overlay) }
 
 // start returns when the daemon's device is up and has its address.
 func (h *host) start(ctx context.Context) error {
+	h.changing.Lock()
+	defer h.changing.Unlock()
 	log, err := os.OpenFile(h.log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err

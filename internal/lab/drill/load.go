@@ -38,7 +38,7 @@ func (r *run) work(ctx context.Context, h *host) error {
 		defer server.Close()
 	}
 	r.until(ctx, 0)
-	if err := r.meet(ctx, h, AtStart, p.WarmUp-2*lead); err != nil {
+	if err := r.meet(ctx, h, AtStart, p.WarmUp-2*lead); err != nil || h.Role != Worker {
 		return err
 	}
 	group, load := errgroup.WithContext(ctx)
@@ -119,13 +119,13 @@ func (r *run) pull(ctx context.Context, h *host) error {
 
 // meet pings every host that h talks to, at once, until each answers or the time is up.
 func (r *run) meet(ctx context.Context, h *host, stage Stage, until time.Duration) error {
-	if h.Lighthouse {
+	if h.Role == Finder {
 		return nil
 	}
 	ctx, cancel := context.WithDeadline(ctx, r.Start.Add(until))
 	defer cancel()
 	others := r.plan.serversOf(h.Host)
-	if next := &r.plan.Hosts[h.Next]; !slices.Contains(others, next) {
+	if next := &r.plan.Hosts[h.Next]; h.Role == Worker && !slices.Contains(others, next) {
 		others = append(others, next)
 	}
 	var group errgroup.Group

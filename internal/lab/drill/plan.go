@@ -56,18 +56,29 @@ type Options struct {
 	UDPRate float64       `json:"udp_per_s"` // from each host
 }
 
+// Role is what a host does.
+type Role string
+
+// The roles. Only workers carry load.
+const (
+	Worker  Role = "worker"
+	Finder  Role = "lighthouse"
+	Outcast Role = "outcast" // calls the servers, before and after it is revoked
+)
+
 // Host is one daemon.
 type Host struct {
-	Name       string         `json:"name"`
-	Site       string         `json:"site"`
-	Public     netip.AddrPort `json:"public"`
-	Overlay    netip.Addr     `json:"overlay"`
-	Laneway    bool           `json:"laneway"`
-	Lighthouse bool           `json:"lighthouse"` // then it carries no load
+	Name    string         `json:"name"`
+	Site    string         `json:"site"`
+	Public  netip.AddrPort `json:"public"`
+	Overlay netip.Addr     `json:"overlay"`
+	Laneway bool           `json:"laneway"`
+	Role    Role           `json:"role"`
 	// Next is the index of the host that it sends numbered UDP to.
-	Next int    `json:"next"`
-	Cert string `json:"cert"`
-	Key  string `json:"key"`
+	Next        int    `json:"next"`
+	Cert        string `json:"cert"`
+	Key         string `json:"key"`
+	Fingerprint string `json:"fingerprint"`
 }
 
 // Plan is a whole drill. It holds private keys, of an authority made for it alone.
@@ -94,8 +105,8 @@ func (o Options) validate() error {
 	switch {
 	case o.HostsPerMachine < 1 || o.HostsPerMachine > maxShare || hosts > maxHosts:
 		return fmt.Errorf("a machine takes 1 to %d hosts and a drill at most %d, not %d and %d", maxShare, maxHosts, o.HostsPerMachine, hosts)
-	case o.Servers < 2 || o.Servers > hosts-len(o.sites()):
-		return fmt.Errorf("a drill needs at least 2 file servers, and has %d hosts beside its lighthouses, so not %d", hosts-len(o.sites()), o.Servers)
+	case o.Servers < 2 || o.Servers > o.count(Worker):
+		return fmt.Errorf("a drill needs at least 2 file servers, and has %d hosts that carry load, so not %d", o.count(Worker), o.Servers)
 	case !(o.NebulaShare >= 0 && o.NebulaShare <= 1):
 		return fmt.Errorf("the Nebula share must be from 0 to 1, not %v", o.NebulaShare)
 	case o.FirstPort < 1024 || o.FirstPort+o.HostsPerMachine*portBlock > 1<<16:
@@ -118,8 +129,32 @@ func (o Options) validate() error {
 	return nil
 }
 
-// NewPlan deals out the roles, and makes the certificates. The first host of each
-// site is its lighthouse.
+// role is that of a site's nth host.
+func (o Options) role(site string, n int) Role {
+	switch {
+	case n == 0:
+		return Finder
+	case n == 1 && o.revokes(site):
+		return Outcast
+	}
+	return Worker
+}
+
+// count returns how many hosts have a role.
+func (o Options) count(role Role) (n int) {
+	inSite := map[string]int{}
+	for _, m := range o.Machines {
+		for range o.HostsPerMachine {
+			if o.role(m.Site, inSite[m.Site]) == role {
+				n++
+			}
+			inSite[m.Site]++
+		}
+	}
+	return n
+}
+
+// NewPlan deals out the roles, and makes the certificates.
 func NewPlan(o Options) (*Plan, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
@@ -134,20 +169,20 @@ func NewPlan(o Options) (*Plan, error) {
 		for slot := range o.HostsPerMachine {
 			overlay = overlay.Next()
 			h := Host{
-				Name: fmt.Sprintf("%s-%d", m.Site, inSite[m.Site]), Site: m.Site, Overlay: overlay, Lighthouse: inSite[m.Site] == 0,
+				Name: fmt.Sprintf("%s-%d", m.Site, inSite[m.Site]), Site: m.Site, Overlay: overlay, Role: o.role(m.Site, inSite[m.Site]),
 				Public: netip.AddrPortFrom(m.Addr, uint16(o.FirstPort+slot*portBlock)),
 			}
 			id, err := ca.Issue(lab.CertOptions{Name: h.Name, Networks: []netip.Prefix{netip.PrefixFrom(overlay, lab.OverlayNet.Bits())}})
 			if err != nil {
 				return nil, err
 			}
-			h.Cert, h.Key = string(id.CertPEM), string(id.KeyPEM)
+			h.Cert, h.Key, h.Fingerprint = string(id.CertPEM), string(id.KeyPEM), id.Fingerprints[0]
 			p.Hosts = append(p.Hosts, h)
 			inSite[m.Site]++
 		}
 	}
 	p.deal()
-	return p, nil
+	return p, p.Validate()
 }
 
 // deal chooses software, servers and UDP partners. Lighthouses, servers and the
@@ -155,21 +190,21 @@ func NewPlan(o Options) (*Plan, error) {
 // there are enough.
 func (p *Plan) deal() {
 	rng := rand.New(rand.NewPCG(p.Seed, 0))
-	var lighthouses, loaded []int
+	var loaded, others []int
 	machines := rng.Perm(len(p.Machines))
 	for slot := p.HostsPerMachine - 1; slot >= 0; slot-- { // lighthouses have the first
 		for _, m := range machines {
-			if i := m*p.HostsPerMachine + slot; p.Hosts[i].Lighthouse {
-				lighthouses = append(lighthouses, i)
-			} else {
+			if i := m*p.HostsPerMachine + slot; p.Hosts[i].Role == Worker {
 				loaded = append(loaded, i)
+			} else {
+				others = append(others, i)
 			}
 		}
 	}
 	p.Popular = slices.Clone(loaded[:p.Servers])
 	shuffle := func(s []int) { rng.Shuffle(len(s), func(a, b int) { s[a], s[b] = s[b], s[a] }) }
 	shuffle(loaded[p.Servers:])
-	for n, i := range slices.Concat(loaded, lighthouses) {
+	for n, i := range slices.Concat(loaded, others) {
 		p.Hosts[i].Laneway = int(float64(n+1)*p.NebulaShare) == int(float64(n)*p.NebulaShare)
 	}
 	shuffle(loaded)
@@ -178,7 +213,7 @@ func (p *Plan) deal() {
 	}
 }
 
-// Validate checks a plan that was read from a file.
+// Validate checks a plan, which may have been read from a file.
 func (p *Plan) Validate() error {
 	if err := p.validate(); err != nil {
 		return err
@@ -188,6 +223,11 @@ func (p *Plan) Validate() error {
 		slices.ContainsFunc(p.Popular, func(i int) bool { return !isHost(i) }) ||
 		slices.ContainsFunc(p.Hosts, func(h Host) bool { return !isHost(h.Next) }) {
 		return errors.New("its hosts do not match its machines and servers")
+	}
+	for _, site := range p.sites() {
+		if p.revokes(site) && p.outcast(site) < 0 {
+			return fmt.Errorf("site %s has no host to revoke", site)
+		}
 	}
 	return nil
 }
@@ -205,5 +245,5 @@ func (p *Plan) serversOf(h *Host) []*Host {
 
 // previous returns the host that sends numbered UDP to h.
 func (p *Plan) previous(h *Host) *Host {
-	return &p.Hosts[slices.IndexFunc(p.Hosts, func(from Host) bool { return !from.Lighthouse && p.Hosts[from.Next].Name == h.Name })]
+	return &p.Hosts[slices.IndexFunc(p.Hosts, func(from Host) bool { return from.Role == Worker && p.Hosts[from.Next].Name == h.Name })]
 }

@@ -29,6 +29,7 @@ type Stage string
 // The stages, in order.
 const (
 	AtStart      Stage = "at the start"
+	WhenRevoked  Stage = "to a revoked host"
 	AfterRestart Stage = "after a restart"
 	AtEnd        Stage = "at the end"
 )

@@ -125,9 +125,7 @@ func (r *run) loadAndBreak(ctx context.Context) error {
 		group.Go(func() error { return r.inflict(ctx, f) })
 	}
 	for _, h := range r.hosts {
-		if !h.Lighthouse {
-			group.Go(func() error { return r.work(ctx, h) })
-		}
+		group.Go(func() error { return r.work(ctx, h) })
 	}
 	group.Go(func() error {
 		r.until(ctx, r.plan.WarmUp+r.plan.Load+r.plan.Settle)
@@ -147,7 +145,7 @@ func (r *run) tearDown(ctx context.Context, h *host) {
 	}
 	r.Locked(func() { r.record.Costs = append(r.record.Costs, cost) })
 	traffic.Sleep(ctx, time.Second) // for the other machines to read theirs
-	if !h.Laneway || h.Lighthouse {
+	if !h.Laneway || h.Role != Worker {
 		h.stop()
 		return
 	}
