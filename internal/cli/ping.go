@@ -28,8 +28,8 @@ func newPing() *cobra.Command {
 trip. The peer's daemon answers, so neither firewall is involved: if this works
 and ping(8) does not, look at the firewall rules.
 
-PEER is an overlay address, or the name of a peer that has a tunnel. Given an
-address, a tunnel is made if there is none. A Nebula peer has only the base.
+PEER is an overlay address, or a name that this host or a Laneway lighthouse
+knows. A tunnel is made if there is none. A Nebula peer has only the base.
 
 The exit status is 1 if nothing was answered. With --json, each round is one line.`,
 		Example:           "  laneway ping 10.42.0.7\n  laneway ping render-17 -c 20 --interval 100ms",
