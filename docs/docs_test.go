@@ -113,3 +113,14 @@ func TestKnownIssuesAndExpectedFailuresMatch(t *testing.T) {
 		}
 	}
 }
+
+// Without a tag, scripts/release takes its version from the changelog's heading, and fails if that has more than a number.
+func TestChangelogNamesTheBinarysVersion(t *testing.T) {
+	m := regexp.MustCompile(`(?m)^## (\d.*)$`).FindStringSubmatch(read(t, ".md")["CHANGELOG.md"])
+	if m == nil {
+		t.Fatal("CHANGELOG.md has no version")
+	}
+	if want := `var version = "` + m[1] + `+dev"`; !strings.Contains(read(t, "main.go")["cmd/laneway/main.go"], want) {
+		t.Errorf("cmd/laneway/main.go lacks %s", want)
+	}
+}

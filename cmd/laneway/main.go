@@ -8,8 +8,8 @@ import (
 	"laneway/internal/cli"
 )
 
-// version is the changelog's latest, marked while there are unreleased changes. scripts/release sets another with -ldflags "-X main.version=...".
-var version = "0.1.0+dev"
+// version is the changelog's latest, marked as a plain build. scripts/release sets another with -ldflags "-X main.version=...".
+var version = "0.2.0+dev"
 
 func main() {
 	os.Exit(cli.Main(version+commit(), os.Args[1:], os.Stdout, os.Stderr))
