@@ -4,7 +4,7 @@
 [Back-pressure](back-pressure.md) has the same for light peers.
 
 **Decision.** A host with many busy peers says so in each report, as QUIC's ACK_FREQUENCY does. Both ends then report less often, rest their schedulers, and open lanes by the number of transfers.
-The rules are in [the architecture](../docs/architecture.md#under-load). Below 20 busy tunnels nothing changes.
+The rules are in [the details](details/mechanisms.md#under-load). Below 20 busy tunnels nothing changes.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # Real file servers
 
 Every other measurement uses our own traffic or iperf3. A farm reads from NFS and SMB mounts, whose clients decide how many connections there are and how much is in flight.
-So `internal/lab/fileserver` copies one file with real servers and clients, and checks every byte. [Tuning](../docs/tuning.md#file-servers) has the tables, from a release build of 409eaad.
+So `internal/lab/fileserver` copies one file with real servers and clients, and checks every byte. [The figures](details/figures.md#file-servers) have the tables, from a release build of 409eaad.
 
 ## What limits a copy
 

@@ -69,7 +69,7 @@ With ephemeral hosts that would lead to the next holder of the address, so it no
 
 ## Measured
 
-On 3 cores of an AMD EPYC that was busy with other work. [The manual](../docs/fleet-operations.md#figures) has the main figures.
+On 3 cores of an AMD EPYC that was busy with other work. [The details](details/figures.md#fleets) have the main figures.
 
 The daemons were timed by a throwaway test on the end-to-end harness. With the benchmark's 1,000 hosts on the authority's own disk, before the fix above, a crowd of joins took 7.2 s on SQLite and 11.8 s on PostgreSQL.
 The benchmark stops at 9,000 because it holds both ends of each connection, and the process was allowed 20,000 descriptors.

@@ -69,7 +69,7 @@ Judged by each lane's latest sample, that gained nothing on four busy cores: 5.7
 
 ## Real programs
 
-[The manual](../docs/tuning.md#file-servers) has the figures. Of the first 36 striped copies of 512 kB on lossy paths four took a second longer, and no pinned one did. That looked like a bug.
+[The details](details/figures.md#file-servers) have the figures. Of the first 36 striped copies of 512 kB on lossy paths four took a second longer, and no pinned one did. That looked like a bug.
 In 90 more of each it was two striped and five pinned, and the simulation has it on the same seeds for both. Nothing stalls there: TCP has probably lost a segment before its stream began.
 
 ## What is left
