@@ -10,7 +10,7 @@ import (
 	"laneway/internal/lab/fileserver"
 )
 
-var figures = flag.Bool("figures", false, "make TestFileServers measure the figures in docs/tuning.md, which takes minutes")
+var figures = flag.Bool("figures", false, "make TestFileServers measure the figures in journal/details/figures.md, which takes minutes")
 
 var oneConnection = map[string]fileserver.Service{"rsync": fileserver.Rsync(), "scp": fileserver.SCP(), "curl": fileserver.Curl(), "smbclient": fileserver.SMBClient()}
 

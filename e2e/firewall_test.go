@@ -30,7 +30,7 @@ import (
 // What comes out of every TUN device, rejects included, must equal byte for byte
 // what the firewall package predicts. So the two daemons equal each other, and
 // a failure shows which of the three is the odd one out. Nebula's predictions are
-// adjusted for the three differences that docs/migrating.md lists, in nebulaVerdict and refuse.
+// adjusted for the three differences that journal/details/nebula-differences.md lists, in nebulaVerdict and refuse.
 func TestFirewallDifferential(t *testing.T) {
 	nebula := fwMust(binaries.Binary(binaries.Latest))(t)
 	t.Run("nebula", func(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"laneway/internal/lab/fileserver"
 )
 
-var figures = flag.Bool("figures", false, "make TestMounts measure the figures in docs/tuning.md, with a guest for each")
+var figures = flag.Bool("figures", false, "make TestMounts measure the figures in journal/details/figures.md, with a guest for each")
 
 // TestMounts reads a file through the kernel's own NFS and SMB clients.
 // The paths are slow, so that they are the limit and emulation is not.
