@@ -178,7 +178,13 @@ func TestRatesAreNeverExceededAndTCPIsExact(t *testing.T) {
 			start := time.Now()
 			r := must(traffic.Bulk(t.Context(), l.Hosts[0].Bare(), l.Hosts[1].Bare(), traffic.BulkOptions{Bytes: 4 << 20, Congestion: "cubic"}))
 			const burst = 200 << 10
-			got := lab.Rate(float64(must(l.Counters(lab.Forward))[0].Delivered-burst) * 8 / time.Since(start).Seconds())
+			carried := must(l.Counters(lab.Forward))[0].Delivered
+			if o.FlowCap > 0 { // the cap comes after the path, which so counts what the cap drops
+				_, received, err := l.Hosts[1].Links[0].Carried()
+				check(err)
+				carried = received
+			}
+			got := lab.Rate(float64(carried-burst) * 8 / time.Since(start).Seconds())
 			if r.Err() != nil || got > rate {
 				t.Fatalf("carried %v on a path of %v: %v", got, rate, r.Err())
 			}
