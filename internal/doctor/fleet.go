@@ -20,7 +20,7 @@ func fleet(h api.Host) []api.Finding {
 		says = append(says, "This lighthouse cannot keep its copy of the authority's records: "+h.Fleet.LedgerError+".")
 	}
 	if len(says) > 0 {
-		found = append(found, check("fleet_state").is(api.Warning, "make room in the state directory, remove a file that is damaged, or set state.dir", "%s", strings.Join(says, " ")))
+		found = append(found, check("fleet_state").is(api.Warning, "make room in the state directory, remove a file that is damaged, or set state.dir; if it is read-only under the unit, restart the daemon", "%s", strings.Join(says, " ")))
 	}
 	return found
 }
