@@ -100,8 +100,16 @@ func (g *gateway) add(first uint16) (*lab.LANHost, error) {
 	in := slices.Concat(isUDP(), headerIs(destAddr, g.addr), rule{
 		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: destPort, Len: 2},
 		&expr.Range{Op: expr.CmpOpEq, Register: 1, FromData: port(first), ToData: port(first + poolPorts)},
-	}, translate(expr.NATTypeDestNAT, h.Addr))
-	out := slices.Concat(headerIs(sourceAddr, h.Addr), translate(expr.NATTypeSourceNAT, g.addr))
+		&expr.Immediate{Register: 1, Data: h.Addr.AsSlice()},
+		&expr.NAT{Type: expr.NATTypeDestNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1},
+	})
+	// The kernel may change a source port, as when both ends' first datagrams cross. It must not take another host's.
+	out := slices.Concat(headerIs(sourceAddr, h.Addr), rule{
+		&expr.Immediate{Register: 1, Data: g.addr.AsSlice()},
+		&expr.Immediate{Register: 2, Data: port(first)},
+		&expr.Immediate{Register: 3, Data: port(first + poolPorts)},
+		&expr.NAT{Type: expr.NATTypeSourceNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1, RegProtoMin: 2, RegProtoMax: 3},
+	})
 	return h, cmp.Or(
 		g.addRules(&nftables.Chain{Name: "in", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityNATDest}, in),
 		g.addRules(&nftables.Chain{Name: "out", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityNATSource}, out),
@@ -195,8 +203,4 @@ func headerIs(offset uint32, addr netip.Addr) rule {
 		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4},
 		&expr.Cmp{Register: 1, Data: addr.AsSlice()},
 	}
-}
-
-func translate(kind expr.NATType, to netip.Addr) rule {
-	return rule{&expr.Immediate{Register: 1, Data: to.AsSlice()}, &expr.NAT{Type: kind, Family: unix.NFPROTO_IPV4, RegAddrMin: 1}}
 }
