@@ -4,7 +4,7 @@
 
 ## A trial
 
-667f832 (`new`) and da8302b (`old`), on a Zen 3 that ran nothing else. Four cores were too few for a relay: over a fifth of the lab's packets were overdue.
+efbbcc4 (`new`) and da8302b (`old`), on a Zen 3 that ran nothing else. Four cores were too few for a relay: over a fifth of the lab's packets were overdue.
 
 ```
 main 610901|old gbit=18.2 cap=99 cpu=2.93|nebula gbit=1.08 cap=5.87 cpu=0.365|bare gbit=12 cap=65.2|new gbit=17.5 cap=95.3 cpu=2.34
