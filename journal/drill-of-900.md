@@ -18,3 +18,27 @@ Do 900 real daemons in three sites, half of them Nebula, keep every promise thro
 One machine cannot say: it would need about 40 of these cores, and its kernel cannot restart 300 daemons at once.
 A machine takes at most 64 hosts, so the fewest is 15. Each gets 8 cores, as the VMs' network runs on those too, and their speeds differ by up to a factor of 2.
 The plan is the default one with `--lanes-always`, as in the runs that failed. da8302b then runs the same plan on the same machines, to tell what the code did from what the machines did.
+
+## On 15 machines
+
+Round trips between the sites were 2, 20 and 40 ms. The seed was 567440834, and the machines were 25 to 93% busy under the load. Each build ran once.
+
+| | 634392c8 | da8302b |
+|---|---|---|
+| Stalls of over 3 s | 0 of 31,174 flows | **4** of 30,917, the longest 5.6 s |
+| Datagrams that a Nebula should not get | **7** | 0 |
+| Other promises, and the revocation | Held | Held |
+| Worst UDP silence on a dead path: Laneway pairs, mixed pairs | 0.98 s, 1.53 s | 0.99 s, 2.18 s |
+| First answer at the start, 99th percentile, likewise | 2.5 s, 3.2 s | 5.8 s, 6.2 s |
+| The same at the end | 1.7 s, 1.5 s | 1.0 s, 0.8 s |
+| Worst UDP silence with a site down for 5 s | 8.3 s, 8.0 s | 6.5 s, 7.2 s |
+
+All four stalls were at servers on the busiest machine, which had less to spare in da8302b's run. So one pair of runs does not show that the code cured them.
+
+**The seven datagrams were the drill's doing.** Its hosts share a machine's address by the kernel's NAT, each with a block of ports. The sender's log has a Laneway peer roam from port 19848 to 16276, which is in a Nebula's block on the same machine.
+That peer owns no such port, so the NAT had changed it. The sender then probed the peer there from other ports, and the drill delivered those to the Nebula. My first guess, a stray NAT scan, was wrong.
+The drill now translates each host only to ports of its own block.
+
+## The question that is left
+
+Does the final code hold every promise at 900 hosts, with that fault of the drill mended? It runs on as many machines, with the same seed and with a fresh one.
