@@ -148,12 +148,12 @@ func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 	state := stopped.mesh.Save(mono.Now())
 	served := stopped.dns.Save(mono.Now())
 	state.Conntrack, state.Served = <-changed, served
-	peers := state.NumPeers()
+	peers := len(state.Peers)
 	state.SendSockets, state.DNS = d.edge.ports.BusySendSockets(), next.dns
 	if err := next.Transfer(state); err != nil {
 		defer d.carryOn(next.answer, err)
 		state.Conntrack, state.Served = stopped.firewall.Save(mono.Now()), served
-		p, err := d.rebuild(next.current, state.Whole())
+		p, err := d.rebuild(next.current, state)
 		if err != nil { // the state itself may be what the successor refused
 			p, err = d.rebuild(next.current, &handover.State{Conntrack: state.Conntrack, Served: served, DNS: state.DNS})
 		}

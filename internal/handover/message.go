@@ -66,6 +66,17 @@ func NewStream(conn io.ReadWriter) *Stream {
 
 // Send writes a message.
 func (s *Stream) Send(m Message) error {
+	for m.State != nil && s.readsMore && len(m.State.Peers) > peersPerMessage {
+		first := *m.State
+		first.Peers, m.State = first.Peers[:peersPerMessage], &State{Peers: first.Peers[peersPerMessage:]}
+		if err := s.send(Message{Step: m.Step, State: &first, More: true}); err != nil {
+			return err
+		}
+	}
+	return s.send(m)
+}
+
+func (s *Stream) send(m Message) error {
 	m.Version, m.ReadsPacked, m.ReadsMore, m.Packed = Version, true, true, m.State != nil
 	var lists []list
 	if m.Packed {
