@@ -184,7 +184,7 @@ func (k *driver) publish(now mono.Time) {
 		*light = k.demand.spread && (l.load.Bulk == 0 || 2*free < len(k.lanes)-1) && (*light || k.lanes[0].isFull(now) || delay.Base() < base.Base()+farMargin)
 		view[i] = place.Lane{
 			Usable: mayUse && k.ready(l) && !l.lapsed, Full: l.isFull(now), Light: *light, Unproved: !k.prover.proved(l, now), Penalty: l.penalty,
-			Slow: base.Known && delay.Smoothed > base.Smoothed+2*(base.Variation+path.Resolution),
+			Slow: base.Known && delay.Smoothed > base.Smoothed+2*(base.Variation+path.Resolution), Crowded: k.share.crowded(),
 		}
 		if l.mayHaveFailed(now) {
 			view[i].Penalty = 2

@@ -109,9 +109,12 @@ func (s *loadShare) delay() time.Duration {
 	return min(time.Duration(max(s.equals()/promptTunnels-1, 0))*path.ReportInterval, maxLoadDelay)
 }
 
+// crowded reports whether the tunnel is one of so many that the others' data fills the queues which it meets.
+func (s *loadShare) crowded() bool { return s.delay() > 0 }
+
 // usualLoss returns the share of a transfer's datagrams that the crowd's own queues may explain.
 func (s *loadShare) usualLoss() float64 {
-	if s.delay() == 0 {
+	if !s.crowded() {
 		return 0
 	}
 	return min(2*s.total.lost/max(1, s.total.sent), maxCrowdLoss)

@@ -12,8 +12,9 @@ type prover struct {
 }
 
 // proved reports whether a slow flow may move to a lane. Flows that crowd the base until it drops their packets have little to lose.
+// But if the host's other tunnels are what fills it, they fill the lane's path too.
 func (pv *prover) proved(l *lane, now mono.Time) bool {
-	return l.path.Proved(now) || l.number != 0 && pv.lanes[0].loss() > path.FairLoss && l.path.Wide(now) && l.path.Stable(now)
+	return l.path.Proved(now) || l.number != 0 && pv.lanes[0].loss() > path.FairLoss && !pv.share.crowded() && l.path.Wide(now) && l.path.Stable(now)
 }
 
 // prove sends what a path must answer to be Proved, unless the last try has yet to be judged.

@@ -36,6 +36,8 @@ type Lane struct {
 	Slow bool
 	// Unproved says that its path has not lately shown that it is neither narrow nor lossy.
 	Unproved bool
+	// Crowded says that the host has so many busy tunnels that they load its path much as they do any other.
+	Crowded bool
 	// Penalty is how much worse than the best its path is for a new transfer, in flows.
 	Penalty float64
 	// Light says that the lane should take a share of the light flows, which are too many for the base.
@@ -254,10 +256,10 @@ func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
 }
 
 // shouldWait reports whether a flow that has long kept sending should stay until another lane's path is proved. An idle path
-// may have degraded unseen. A quick transfer takes that risk, but a slow flow gains little from a move.
+// may have degraded unseen. A quick transfer takes that risk, but a slow flow gains little from a move, and so does one of a crowd.
 func (p *Placer) shouldWait(m *member, to int) bool {
 	canStay := m.lane == Base || p.usable(m.lane)
-	return to != m.lane && canStay && !m.chatty && m.byteRate < heavyByteRate && p.lanes[to].Unproved
+	return to != m.lane && canStay && !m.chatty && (m.byteRate < heavyByteRate || p.lanes[to].Crowded) && p.lanes[to].Unproved
 }
 
 // End frees the place of a heavy flow that is sending its last packet. The flow keeps its lane, for what it must resend.

@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -66,19 +65,16 @@ func TestBusyServersClientsLeaveFaultyPaths(t *testing.T) {
 				_, transfers := s.busyServer(100)
 				fault(&s.Net.Links[0])
 				fault(&s.Net.Links[1])
-				stayed := slices.Clone(transfers)
-				for range promise / (100 * ms) {
-					s.run(100 * ms)
-					stayed = slices.DeleteFunc(stayed, func(transfer *sim.Transfer) bool {
-						out, _ := transfer.Links()
-						return out >= 2 || s.Net.Links[out].MaxSize > 0 // packets may be sliced to fit
-					})
-				}
+				s.run(promise)
+				var stayed int
 				var stall time.Duration
 				for _, transfer := range transfers {
+					if out, _ := transfer.Links(); out < 2 && s.Net.Links[out].MaxSize == 0 { // packets may be sliced to fit
+						stayed++
+					}
 					stall = max(stall, transfer.Stall())
 				}
-				s.want(len(stayed) == 0 && stall < promise, "%d transfers have not left those paths, and the longest stall was %v", len(stayed), stall)
+				s.want(stayed == 0 && stall < promise, "%d transfers are still on those paths, and the longest stall was %v", stayed, stall)
 				s.Logf("longest stall %v", stall)
 			})
 		})
