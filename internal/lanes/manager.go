@@ -119,6 +119,8 @@ type Manager struct {
 	host   host
 	links  map[*plane.Tunnel]*driver
 	timers timer.Queue
+	// ticked is when Tick was last called. No timer fires before resume.
+	ticked, resume mono.Time
 }
 
 // New returns a Manager with no tunnels.
@@ -242,8 +244,16 @@ func (m *Manager) Reroute(t *plane.Tunnel, old *uplink.Set, now mono.Time) {
 	}
 }
 
-// Tick does a turn's worth of what is due.
-func (m *Manager) Tick(now mono.Time) { m.timers.RunTurn(now) }
+// Tick does a turn's worth of what is due. A host that has been stopped is first left a moment to read its sockets,
+// or timeouts would start searches for peers whose reports are waiting there.
+func (m *Manager) Tick(now mono.Time) {
+	if now.Add(-path.MaxAckDelay) > max(m.timers.Deadline(), m.ticked) && m.resume <= m.ticked {
+		m.resume = now.Add(path.Granularity)
+	}
+	if m.ticked = now; now >= m.resume {
+		m.timers.RunTurn(now)
+	}
+}
 
 // Deadline returns when Tick is next due.
-func (m *Manager) Deadline() mono.Time { return m.timers.Deadline() }
+func (m *Manager) Deadline() mono.Time { return max(m.timers.Deadline(), m.resume) }

@@ -117,7 +117,7 @@ func TestLateServerIsSentFewProbes(t *testing.T) {
 		}
 		s.run(3 * second)
 		rate := s.controlRate(10 * second)
-		s.want(rate < 3*peers && c.rebuilt() == before, "%d control datagrams a second, and %d handshakes and failovers", rate, c.rebuilt()-before)
+		s.want(rate < peers && c.rebuilt() == before, "%d control datagrams a second, and %d handshakes and failovers", rate, c.rebuilt()-before)
 		s.Logf("%d a second", rate)
 	})
 }
