@@ -9,6 +9,9 @@ import (
 const (
 	// queueTarget is how long a flow's packets may keep waiting for the window on a long path, beside a round trip.
 	queueTarget = 10 * time.Millisecond
+	// shortTarget is the same on a short path. With less, TCP's cut leaves it too small a window to outlast the hosts' own
+	// delays, and the path idles. See journal/clean-lan.md.
+	shortTarget = 3 * time.Millisecond
 	// turnTarget is for a flow with less than a super-packet queued, which mostly waits for other flows' turns.
 	// To slow it would make its packets small, and so costly.
 	turnTarget = 100 * time.Millisecond
@@ -42,8 +45,8 @@ func (q *Queue) Signals(c *Controller, waited time.Duration, size, behind int, n
 	if behind < superPacket {
 		allowed = turnTarget + rtt
 	} else if !c.background.hides(c.size) { // or each repair holds TCP's acknowledgements up, and it needs the slack
-		// A short path's own queue is enough, and a packet that need not wait is sealed from the cache.
-		allowed = min(allowed, 3*max(0, rtt-minSpan))
+		// A short path's own queue is nearly enough, and a packet that waits little is sealed from the cache.
+		allowed = min(allowed, shortTarget+3*max(0, rtt-minSpan))
 	}
 	switch {
 	case c.PassedOn() > q.passed:
