@@ -27,7 +27,7 @@ One mechanism was kept all the same. With it a dead path stalls TCP for 0.11 to 
 
 ## A queue that is hardly there
 
-The sender let a queue of 10 ms and a round trip stand, so that a leg stays full through TCP's cut. On a short path the path's own 2 ms does that, so TCP is now told as soon as any queue stands.
+The sender let a queue of 10 ms and a round trip stand, so that a leg stays full through TCP's cut. On a short path the path's own 2 ms does that, so TCP is now told as soon as any queue stands. [That was too soon](clean-lan.md).
 
 | `paths4`, four busy cores, two seeds | Mean wait, ms | Sealed within 0.3 ms | Sent by the timer | Gbit for each CPU-second |
 |---|---|---|---|---|
