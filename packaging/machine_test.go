@@ -43,13 +43,17 @@ var release = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	removeRelease = remove
-	cmd := exec.Command("../scripts/release", "9.0.0")
+	return dist, buildRelease("..", "9.0.0", dist)
+})
+
+func buildRelease(source, version, dist string) error {
+	cmd := exec.Command(filepath.Join(source, "scripts/release"), version)
 	cmd.Env = append(os.Environ(), "DIST="+dist, "ARCHES="+runtime.GOARCH)
 	if out, err := cmd.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("scripts/release: %w\n%s", err, out)
+		return fmt.Errorf("scripts/release: %w\n%s", err, out)
 	}
-	return dist, nil
-})
+	return nil
+}
 
 var removeRelease = func() error { return nil }
 
@@ -66,7 +70,7 @@ for g in $groups; do mkdir $g/$0; done
 echo $! >pid; wait
 for g in $groups; do find $g/$0 -depth -type d -delete; done`
 
-// machine is a host of the lab that has booted Debian, and has installed the package. What it writes is not kept.
+// machine is a host of the lab that has booted Debian, with the release in /dist. What it writes is not kept.
 type machine struct {
 	*lab.Host
 	t    *testing.T
@@ -75,7 +79,15 @@ type machine struct {
 
 const installPackage = "dpkg -i /dist/laneway_*.deb"
 
+// boot starts a machine, and installs the package.
 func boot(t *testing.T, l *lab.Lab, h *lab.Host) *machine {
+	t.Helper()
+	m := bootDebian(t, l, h)
+	m.run(installPackage)
+	return m
+}
+
+func bootDebian(t *testing.T, l *lab.Lab, h *lab.Host) *machine {
 	t.Helper()
 	dist, err := release()
 	check(t, err)
@@ -107,7 +119,6 @@ func boot(t *testing.T, l *lab.Lab, h *lab.Host) *machine {
 		_, err := m.try("systemctl is-active ssh")
 		return err
 	})
-	m.run(installPackage)
 	return m
 }
 
