@@ -3,7 +3,6 @@ package lanes
 import (
 	"laneway/internal/mono"
 	"laneway/internal/plane"
-	"laneway/internal/wire"
 )
 
 // A relayed tunnel chooses no paths. Its lane n takes channel n of its relay entry, and each hop places every channel
@@ -52,7 +51,7 @@ func (k *driver) agreeFrames() {
 func (ms *mtuSearch) fitHop() {
 	room := 0
 	if hop := ms.hop(); hop != nil {
-		room = hop.mtu.size() - wire.FrameOverhead
+		room = hop.mtu.size() - hop.tunnel.FrameOverhead()
 	} else if ms.relayed() {
 		room = plane.NebulaRelayedMTU
 	}
@@ -65,10 +64,11 @@ func (ms *mtuSearch) fitHop() {
 // fitFrames has a hop look for a path MTU above its device's, once a frame has filled that. What is in force stays so until the search ends.
 func (ms *mtuSearch) fitFrames(now mono.Time) {
 	m, longest := &ms.mtu, ms.tunnel.LongestFrame()
-	if longest < m.device || max(longest, m.device+wire.FrameOverhead) <= m.full || ms.relayed() || m.on != nil {
+	wanted := max(longest, m.device+ms.tunnel.FrameOverhead())
+	if longest < m.device || wanted <= m.full || ms.relayed() || m.on != nil {
 		return
 	}
-	m.Limit, m.Searched, m.Frames = m.size(), now.Add(-raiseInterval), max(longest, m.device+wire.FrameOverhead)
+	m.Limit, m.Searched, m.Frames = m.size(), now.Add(-raiseInterval), wanted
 	ms.fitDevice()
 	ms.searchMTU(ms.base(), now)
 }

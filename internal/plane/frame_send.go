@@ -41,8 +41,22 @@ func (t *Tunnel) hasAgreed(epoch *atomic.Uint64) bool {
 	return t.PeerEpoch() != 0 && t.PeerEpoch() == epoch.Load()
 }
 
-// LongestFrame returns the path MTU at which all such frames to t's peer would so far have crossed whole.
+// FrameOverhead returns how much more of t's path MTU a relayed tunnel's packet takes than one of t's own.
+func (t *Tunnel) FrameOverhead() int {
+	if t.LaneFrames() {
+		return wire.FrameOverhead
+	}
+	return wire.Overhead
+}
+
+// LongestFrame returns the path MTU at which all frames to t's peer, of either form, would so far have crossed whole.
 func (t *Tunnel) LongestFrame() int { return int(t.peer.frames.longest.Load()) }
+
+func (f *peerFrames) noteLength(n int) {
+	if int32(n) > f.longest.Load() {
+		f.longest.Store(int32(n))
+	}
+}
 
 // channels returns the flows of the frames to t's peer.
 func (t *Tunnel) channels() *Ingress {
@@ -93,9 +107,7 @@ func (w *writer) frameOnLane(r *Relay, remote wire.Index, channel uint8, datagra
 		markers.leg.lane.noteSent(markers, now)
 		w.submit(markers.leg, markers, now)
 	}
-	if known := &r.hop.peer.frames.longest; int32(longest+wire.FrameHeaderLen) > known.Load() {
-		known.Store(int32(longest + wire.FrameHeaderLen))
-	}
+	r.hop.peer.frames.noteLength(longest + wire.FrameHeaderLen)
 	if c != nil {
 		h.Counter |= c.first
 		c.data = slices.Grow(c.data, size+pieces*wire.FrameOverhead)

@@ -185,6 +185,7 @@ func (w *writer) frameAsNebula(r *Relay, remote wire.Index, path *Path, datagram
 	for i, d := range datagrams {
 		h.Counter = c.first + uint64(i)
 		w.sealBehind(c, append(h.Append(c.extend(len(d)+wire.Overhead)), d...), nil)
+		hop.peer.frames.noteLength(len(d))
 	}
 	hop.last.framed.touch(now)
 	w.submitFrames(r, c, now)

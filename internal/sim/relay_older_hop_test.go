@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"laneway/internal/sim"
+	"laneway/internal/wire"
 )
 
 func TestHopWithoutLaneFramesLeavesAFaultyPath(t *testing.T) {
@@ -42,4 +43,28 @@ func TestHopWithoutLaneFramesLeavesAFaultyPath(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A packet that is cut in two has two chances of being dropped by a full queue.
+func TestPairBehindAnOlderRelaySendsWholeWhatItsHopCarries(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		const fullFrame = 1300 + 2*wire.Overhead
+		a, b, hub := s.addRelayedPair()
+		hub.NoLaneFrames = true
+		whole := 0
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if h, _ := wire.ParseHeader(d.Data); isFrame(h) && d.From.Addr() == a.Public && len(d.Data) == fullFrame {
+				whole++
+			}
+			return len(d.Data) <= fullFrame
+		}
+		s.nothingLost(s.meet(a, b, second))
+		flow := s.AddFlow(a, b, 20*ms, fullPayload)
+		s.run(second)
+		before := flow.Sent
+		whole = 0
+		s.run(second)
+		s.want(whole >= flow.Sent-before, "%d of %d packets left whole", whole, flow.Sent-before)
+		s.nothingLost([]*sim.Flow{flow})
+	})
 }
