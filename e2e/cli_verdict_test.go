@@ -238,3 +238,28 @@ func TestARefusedPortIsExplainedAtBothEndsAndLogged(t *testing.T) {
 	server.command(0, "reload")
 	check(t, <-connected)
 }
+
+func TestVerdictOnAHopNamesTheRelayedTransfer(t *testing.T) {
+	t.Parallel()
+	for _, peer := range []string{ours, "1.11.1"} {
+		t.Run("to "+peer, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, lab.Options{})
+			s.addLighthouse(ours, lab.DaemonOptions{})
+			relay := s.addRelay(ours)
+			a, b := s.addBehind(inTheOpen, "a", ours), s.addBehind(inTheOpen, "b", peer)
+			check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
+			a.reach(b, patience)
+			defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{Streams: 1, Rate: 8e6, Reverse: true}, traffic.UDPOptions{}).finish()
+			for _, hop := range []struct{ at, on, target node }{{a, relay, b}, {relay, a, b}, {relay, b, a}} {
+				eventually(t, patience, func() error {
+					verdict := commandJSON[api.Status](hop.at, "status", hop.on.Host.Overlay.String()).Peers[0].Verdict
+					if len(verdict) != 1 || verdict[0].Check != "relaying" || !strings.HasSuffix(verdict[0].Message, "status "+hop.target.Host.Overlay.String()) {
+						return fmt.Errorf("%s says of %s: %+v", hop.at.Host.Name, hop.on.Host.Name, verdict)
+					}
+					return nil
+				})
+			}
+		})
+	}
+}

@@ -95,4 +95,3 @@ At 1a8fe5a9 a relay on two cores had answered 6,301, 7,722 and 9,211 of 10,000 p
 - With seven paths of eight dead and two random-port NATs, 1 seed of 30 stalls for over 3 s.
 - A relay of da8302b can stall such a pair for as long as seven paths are dead, as it does with its own kind at the ends.
 - A pair with a Nebula at either end is one flow on each hop. ECN and DSCP do not cross a relay.
-- `laneway status RELAY` shows the hop's lanes and rates, but its verdict counts only this host's own flows, and says that no transfer is running.

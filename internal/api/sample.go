@@ -19,6 +19,17 @@ type Sample struct {
 	Refusals []Refusal `json:"refusals"` // newest first, of the last 10 minutes
 	// Unanswered lists the TCP connections that this host has tried to open in the last minute, with no reply.
 	Unanswered []Connection `json:"unanswered"`
+	// Relayed is busiest first.
+	Relayed []Relayed `json:"relayed,omitempty"`
+}
+
+// Relayed is one direction of a relayed pair's traffic, on the hop between this host and a peer. Either may be the relay.
+type Relayed struct {
+	PeerAddr   netip.Addr `json:"peer_addr"`
+	Target     netip.Addr `json:"target"` // the end that is on the other hop
+	Outbound   bool       `json:"outbound"`
+	Rate       float64    `json:"bits_per_second"`
+	PacketRate float64    `json:"packets_per_second"`
 }
 
 // Connection is one direction of a conversation through a peer's tunnel. The ports are 0 unless it is TCP or UDP.

@@ -58,10 +58,15 @@ func (b *backend) addSample(s *api.Status, w *rawSample, chosen bool) {
 	}
 	sample := &api.Sample{Seconds: w.seconds, Flows: []api.Flow{}, Refusals: []api.Refusal{}, Unanswered: []api.Connection{}}
 	for key, count := range w.flows {
-		if p := peers[key.Peer]; p != nil {
+		rate, packetRate := 8*float64(count.Bytes)/w.seconds, float64(count.Packets)/w.seconds
+		switch p := peers[key.Peer]; {
+		case p == nil:
+		case key.Target.IsValid():
+			sample.Relayed = append(sample.Relayed, api.Relayed{PeerAddr: p.Addrs[0], Target: key.Target, Outbound: key.Outbound, Rate: rate, PacketRate: packetRate})
+		default:
 			sample.Flows = append(sample.Flows, api.Flow{
 				Connection: describeFlow(key.Flow, key.Outbound, p.Name, key.Peer), Lane: count.Lane, Lanes: count.Stripe(),
-				Rate: 8 * float64(count.Bytes) / w.seconds, PacketRate: float64(count.Packets) / w.seconds,
+				Rate: rate, PacketRate: packetRate,
 			})
 		}
 	}
@@ -83,6 +88,8 @@ func (b *backend) addSample(s *api.Status, w *rawSample, chosen bool) {
 	slices.SortFunc(sample.Refusals, func(a, b api.Refusal) int { return cmp.Compare(a.AgoSeconds, b.AgoSeconds) })
 	slices.SortFunc(sample.Unanswered, func(a, b api.Connection) int { return cmp.Or(a.To.Compare(b.To), a.From.Compare(b.From)) })
 	sample.Flows = sample.Flows[:min(len(sample.Flows), api.MaxFlows)]
+	slices.SortFunc(sample.Relayed, func(a, b api.Relayed) int { return cmp.Compare(b.Rate, a.Rate) })
+	sample.Relayed = sample.Relayed[:min(len(sample.Relayed), api.MaxFlows)]
 	s.Sample = sample
 	if chosen {
 		for i, p := range s.Peers {

@@ -60,10 +60,31 @@ func Verdict(h api.Host, p api.Peer, sample *api.Sample) []api.Finding {
 			}
 		}
 	}
+	found = append(found, relaying(p, sample)...)
 	if len(found) == 0 {
 		return []api.Finding{check("idle").ok("No transfer is running. Ask again during one to learn what limits it.")}
 	}
 	return found
+}
+
+// relaying reports the transfers for which the tunnel to p is only one hop.
+func relaying(p api.Peer, sample *api.Sample) []api.Finding {
+	var rate float64
+	var targets []netip.Addr
+	for _, r := range sample.Relayed {
+		if r.PeerAddr != p.Addrs[0] || r.Rate < 8*ackSize*r.PacketRate {
+			continue
+		}
+		rate += r.Rate
+		if !slices.Contains(targets, r.Target) {
+			targets = append(targets, r.Target)
+		}
+	}
+	if rate < leastRate {
+		return nil
+	}
+	return []api.Finding{check("relaying").ok("This tunnel carries %s that is relayed to or from %s. To learn what limits it, run on the host that is not the relay: laneway status %s",
+		units.Rate(rate), some(targets, netip.Addr.String), targets[0])}
 }
 
 func refused(h api.Host, p api.Peer, sample *api.Sample) (found []api.Finding) {

@@ -23,6 +23,8 @@ type Key struct {
 	packet.Flow
 	Peer     netip.Addr
 	Outbound bool
+	// Target is set only for relay frames, and is the host at their far end.
+	Target netip.Addr
 }
 
 // Count is what a flow carried, as inner packets, and on which lane last.

@@ -333,6 +333,7 @@ func (in *Inbound) laneControl(d *datagram, now mono.Time) {
 
 func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 	d.relay.used.touch(now)
+	d.relay.sample(false, d.body)
 	if !d.relay.forwards.Load() {
 		in.unframe(d, now)
 		return

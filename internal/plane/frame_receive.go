@@ -184,6 +184,7 @@ func (in *Inbound) passFrames(rx *receiver, ticket uint64, now mono.Time) {
 	for i := range in.frameRuns {
 		r := &in.frameRuns[i]
 		if r.relay != nil {
+			r.relay.sample(false, rest[:r.count]...)
 			in.label = in.label.of(r, rest[:r.count])
 			in.parts = append(append(in.parts[:0], in.label), rest[:r.count]...)
 			r.Parts, rest = in.parts, rest[r.count:]

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"laneway/internal/flowcount"
 	"laneway/internal/mono"
 	"laneway/internal/turn"
 	"laneway/internal/underlay"
@@ -128,6 +129,19 @@ func (r *Relay) overtaken(d *datagram) bool {
 // LastUsed returns when a frame was last sent or received.
 func (r *Relay) LastUsed() mono.Time { return r.used.get() }
 
+// sample counts datagrams that cross r's hop, while an operator is sampling flows.
+func (r *Relay) sample(outbound bool, datagrams ...[]byte) {
+	counts := r.hop.plane.flowCounts.Load()
+	if counts == nil {
+		return
+	}
+	size := 0
+	for _, d := range datagrams {
+		size += len(d)
+	}
+	counts.Add(flowcount.Key{Flow: wire.FrameFlow(r.target, 0), Peer: r.hop.addrs[0], Outbound: outbound, Target: r.target}, 0, len(datagrams), size)
+}
+
 // Framed returns when a relay frame in Nebula's form last left on t, or 0.
 func (t *Tunnel) Framed() mono.Time { return t.last.framed.get() }
 
@@ -166,11 +180,13 @@ func (w *writer) frameNow(r *Relay, channel uint8, datagrams [][]byte, now mono.
 	switch remote, path := wire.Index(r.remote.Load()), r.hop.route(); {
 	case remote == 0 || path.Relay != nil:
 		w.plane.drop(DropNoRelay, len(datagrams))
+		return
 	case r.hop.LaneFrames():
 		w.frameOnLane(r, remote, channel, datagrams, now)
 	default:
 		w.frameAsNebula(r, remote, path, datagrams, now)
 	}
+	r.sample(true, datagrams...)
 }
 
 // frameAsNebula sends frames that are authenticated, but not encrypted again. They have no channels.
