@@ -41,7 +41,7 @@ The two talk through a Laneway lighthouse (`mesh/rendezvous`), as ICE agents do 
 ## Figures
 
 In the simulation, 581 of 600 pairs with random ports and no relay had a tunnel within 3 s. Behind Linux NATs with a block of 64 ports, real daemons get a direct path and lanes. No real cloud gateway was tried.
-`nats-mixed` went from 12% to 74 or 75% in three runs, all of it by lanes through the relay. The rig had six cores and was 15% overdue, so that is a floor.
+`nats-mixed` went from 12% to 74 or 75% in three runs, all of it by lanes through the relay. The lab had six cores and delivered 15% of its packets late, so that is a floor.
 
 ## Options not taken
 
