@@ -50,6 +50,7 @@ type Flow struct {
 	sent              uint8  // packets, up to exchangePackets
 	stream, opens     bool
 	bulk              bool    // see CountBulk
+	relayedAcks       bool    // see SetRelayedAcks
 	heavy             *member // nil while light
 }
 
@@ -64,6 +65,10 @@ func (f *Flow) CountCall(bytes int) { f.calls += bytes }
 
 // CountBulk says that what the flow is about to send is part of a transfer, however little it is. That makes it heavy.
 func (f *Flow) CountBulk() { f.bulk = true }
+
+// SetRelayedAcks says whether the flow's small packets, unless they are calls, acknowledge a relayed transfer.
+// A relay sends both directions, so they wait there in the queues that the transfers fill.
+func (f *Flow) SetRelayedAcks(acks bool) { f.relayedAcks = acks }
 
 // Heavy reports whether the flow has a place of its own.
 func (f *Flow) Heavy() bool { return f.heavy != nil }
@@ -109,6 +114,7 @@ type member struct {
 	born, seen                     mono.Time
 	weight                         float64 // its share of Load.Weight
 	chatty, stream, fast           bool
+	relayedAcks                    bool
 	listed                         bool // in Placer.members
 	// ended is when it sent its last packet, or 0. It then loads no lane.
 	ended mono.Time
@@ -128,6 +134,7 @@ func (m *member) measure(f *Flow, now mono.Time) {
 	m.packetRate += gain * (float64(f.packets)/span.Seconds() - m.packetRate)
 	m.callRate += gain * (float64(f.calls)/span.Seconds() - m.callRate)
 	m.seen, m.stream = now, f.stream
+	m.relayedAcks = f.relayedAcks && m.callRate <= (1-callShare)*m.byteRate
 }
 
 func (m *member) faded(heavyRate float64, now mono.Time) bool {

@@ -24,6 +24,8 @@ const (
 	fullWeightShare = 0.25
 	// fastShare is that from which it is Fast.
 	fastShare = 1.0 / 16
+	// ackDetour is how much longer than the base's a path may be, and still take relayed acknowledgements.
+	ackDetour = 5 * time.Millisecond
 )
 
 // Lane is what the control plane knows of a lane.
@@ -308,7 +310,7 @@ func (p *Placer) roomiest(m *member) int {
 // quietest returns the lane for a stream of small packets: one as quick as the
 // base, so that such streams are spread over the peer's cores at no cost in delay.
 func (p *Placer) quietest(m *member) int {
-	quick := func(lane int) bool { return p.usable(lane) && !p.lanes[lane].Slow && !p.lanes[lane].Full }
+	quick := func(lane int) bool { return p.usable(lane) && p.quickEnough(lane, m) }
 	flows := func(lane int) int { return p.loads[lane].Chatty + 2*p.loads[lane].Bulk }
 	best := Base
 	for lane := range p.lanes {
@@ -320,6 +322,16 @@ func (p *Placer) quietest(m *member) int {
 		return m.lane
 	}
 	return best
+}
+
+// quickEnough reports whether a lane suits a stream of small packets. Relayed acknowledgements cannot escape queues. If they
+// left every lane that has one, they would all crowd onto one path, and each move would take its transfer by surprise.
+func (p *Placer) quickEnough(lane int, m *member) bool {
+	l := &p.lanes[lane]
+	if m.relayedAcks {
+		return l.Lag <= p.lanes[Base].Lag+ackDetour
+	}
+	return !l.Slow && !l.Full
 }
 
 func (p *Placer) charge(m *member, sign int) {

@@ -87,6 +87,8 @@ func (w *writer) frameOnLane(r *Relay, remote wire.Index, channel uint8, datagra
 	// A striped transfer begins with little on each channel. Left on the base, they would show its sender one queue.
 	if h, err := wire.ParseHeader(datagrams[0]); err == nil && h.IsChunk() {
 		f.place.CountBulk()
+	} else if err == nil && h.IsAck() {
+		f.place.SetRelayedAcks(true)
 	}
 	var markers *sendBatch
 	if t := f.hopFor(r, now); f.due(t, now) {

@@ -330,6 +330,7 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 	if it.Info.TCPFlags&packet.SYN != 0 {
 		f.place.Opens()
 	}
+	f.place.SetRelayedAcks(key.Proto == packet.TCP && t.Path().Relay != nil)
 	leg := t.legOf(f.chooseLane(t, now)).classOf(it, f.place.Heavy(), now)
 	if f.stream != nil {
 		if o.moveStream(f, leg, now) {

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -186,5 +187,29 @@ func TestSenderKeepsToWhatASlowerSecondHopCarries(t *testing.T) {
 		filled := s.pathsFilled(4*second, transfers...)
 		offered := 8 * float64(sent()-before) / 4 / metroLink.Rate
 		s.want(filled > 0.5 && offered < 3, "the relay was sent %.1f paths' worth, and passed on %.1f", offered, filled)
+	})
+}
+
+// The relay sends acknowledgements into the queues that the data fills, and one path has no room for them all.
+func TestRelayedAcknowledgementsStaySpreadOverFullPaths(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.addRelayedPair()
+		s.Net.SetAll(sim.Link{Rate: 80e6, Delay: ms, Queue: 20 * ms})
+		s.relayedTransfers(a, b, 8)
+		s.run(second)
+		onLink, all, busiest := make([]int, len(s.Net.Links)), 0, 0
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if d.From.Addr() == hub.Public && d.To.Addr() == a.Public {
+				onLink[s.Net.LinkOf(d.From, d.To)]++
+				all++
+			}
+			return true
+		}
+		for range 10 {
+			clear(onLink)
+			s.run(50 * ms)
+			busiest += slices.Max(onLink)
+		}
+		s.want(2*busiest < all, "the busiest path of each moment took %d of %d", busiest, all)
 	})
 }

@@ -41,6 +41,11 @@ func (h Header) IsChunk() bool {
 	return h.Type == TypeLaneData && h.Subtype.PayloadType() == PayloadChunk
 }
 
+// IsAck reports whether h's body is an Ack.
+func (h Header) IsAck() bool {
+	return h.Type == TypeLaneData && h.Subtype.PayloadType() == PayloadAck
+}
+
 // ClearLen returns how many of a sealed datagram's bytes precede its body.
 func (h Header) ClearLen() int {
 	if h.IsChunk() || h.IsLaneFrame() {
