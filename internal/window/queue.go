@@ -29,6 +29,12 @@ func (c *Controller) MaxWait() time.Duration {
 // MaxBacklog returns how much may wait: what can leave within MaxWait. Later packets are dropped, since TCP puts the retransmission that it needs most first.
 func (c *Controller) MaxBacklog() int { return int(c.pace() * c.MaxWait().Seconds()) }
 
+// needsSlack reports whether TCP needs the whole queueTarget to keep the leg full, however short its path. That is so if
+// repairs keep holding its acknowledgements up, or if the path has no room for a queue, as behind a policer.
+func (c *Controller) needsSlack() bool {
+	return c.background.hides(c.size) || c.overflowing > 0 && c.queue.depth < leastDepth
+}
+
 // Queue decides when one flow's queue at the sender tells TCP to slow down. Its zero value is ready for use.
 type Queue struct {
 	above mono.Time // since when every packet has waited too long, or 0
@@ -44,7 +50,7 @@ func (q *Queue) Signals(c *Controller, waited time.Duration, size, behind int, n
 	allowed := queueTarget + rtt
 	if behind < superPacket {
 		allowed = turnTarget + rtt
-	} else if !c.background.hides(c.size) { // or each repair holds TCP's acknowledgements up, and it needs the slack
+	} else if !c.needsSlack() {
 		// A short path's own queue is nearly enough, and a packet that waits little is sealed from the cache.
 		allowed = min(allowed, shortTarget+3*max(0, rtt-minSpan))
 	}
