@@ -69,6 +69,8 @@ const (
 	capacityMemory = 30 * time.Second
 	// policerMemory is the time constant of what a policer was found to allow.
 	policerMemory = 2 * time.Minute
+	// A policed lane that has under one part in throttleRatio of a rate is throttled.
+	throttleRatio = 4
 	// A lane may move moveBurst times, and then once every moveGap.
 	moveBurst = 4
 	moveGap   = 12 * time.Second

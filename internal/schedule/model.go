@@ -210,6 +210,10 @@ func (s *Scheduler) measure(m *model) {
 		if on.allowed = max(on.allowed, l.Goodput); limited && l.Policed {
 			on.allowed, on.policed = m.loads[on.slot].goodput, m.now
 		}
+		on.peak = max(on.peak, l.Goodput)
+		if limited && l.throttled(on.peak) { // moves that were in vain at the old rate say nothing of the next
+			on.peak, s.trials = l.Goodput, trials{}
+		}
 		for _, c := range s.candidates {
 			if limited && c.shares(on) == 1 && (!l.Policed || c == on) {
 				c.capacity, c.measured = m.loads[c.slot].goodput, m.now

@@ -37,6 +37,9 @@ type Lane struct {
 	Striped bool
 }
 
+// throttled reports whether a policer holds l further below some rate than a few other flows could.
+func (l Lane) throttled(rate float64) bool { return l.Policed && throttleRatio*l.Goodput < rate }
+
 // Plan is what to do. Lanes are named by their place in the list that was given.
 type Plan struct {
 	Moves []Move
@@ -280,7 +283,8 @@ func (s *Scheduler) bestMove(m *model, lanes []int, ready []*candidate, turn boo
 			}
 			share := c.shares(from)
 			g := m.worth(c, l.Flows, m.loads[c.slot].flows-share*l.Flows) / staying
-			if g > gain && share < 1.0/sharedScore && (why == Shared || m.holdsBack(i, c)) {
+			escapes := share < 1.0/sharedScore || why == Slow && l.throttled(m.prior) // a throttle may act on one port pair alone
+			if g > gain && escapes && (why == Shared || m.holdsBack(i, c)) {
 				best, gain, ok = Move{i, c.Path, why}, g, true
 			}
 		}
@@ -318,6 +322,7 @@ func (s *Scheduler) apply(m *model, move Move) {
 	s.charge(m, *l, -1)
 	m.on[move.Lane].standing = 0
 	for _, c := range s.candidates {
+		c.peak = 0
 		if !m.free(c) {
 			c.measured, c.policed = 0, 0
 		}

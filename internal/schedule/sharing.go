@@ -24,6 +24,8 @@ type candidate struct {
 	// allowed is what a policer let through when it last held a lane back here, at policed. It may act on this port pair alone.
 	allowed float64
 	policed mono.Time
+	// peak is the most that a lane has carried here since any lane moved, or since it was throttled.
+	peak float64
 	// delay is the recent mean of the one-way delays of its small probes. There have been so many samples, the last at sampled.
 	delay   time.Duration
 	samples int

@@ -24,6 +24,16 @@ func TestPathsThatWorkAgainAreSoonUsed(t *testing.T) {
 	}
 }
 
+// In the first seed, earlier escapes have only regained the old rate. In the second, every spare path seems to share the lane's queue.
+func TestThrottledPortPairsAreLeftAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{2005, 3026} {
+		if got := windowed("throttled", 90*second).share(t, seed); got < 90 {
+			t.Errorf("seed %d: %.0f%% of the ideal", seed, got)
+		}
+	}
+}
+
 func TestAThrottledPortPairIsLeft(t *testing.T) {
 	t.Parallel()
 	if got := windowed("throttled", 20*second).share(t, 2); got < 80 {
