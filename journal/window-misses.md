@@ -1,6 +1,7 @@
 # Where lane windows still miss their targets
 
 Figures are of d54ce73 unless stated. None of the changes to the window or the scheduler below is in the product.
+[A later entry](policers-and-throttles.md) mends `main-policer`, whose main cause was another, and throttled paths.
 
 ## `main-policer`
 
@@ -49,13 +50,13 @@ Rows with a link were not measured again.
 | `main-loss` | 85 | [96 to 98](main-job-timed.md) | Met |
 | Queues of 2 ms | 90 | [94, 42, 98](main-job-timed.md) | Met by the median |
 | `main-wan` | 90 | [83 to 93](main-job-timed.md) | Missed, probably by unpaced starts |
-| `main-policer` | 90 | 75 to 79 | Missed, as above |
+| `main-policer` | 90 | 75 to 79 | [Since met](policers-and-throttles.md) |
 | `trunk40x2`, simulated | 95 | 101, at worst 99, on 4 seeds | Met |
 | 5th percentile of `farm` and `random` | 90 | [88, 84](window-on-unseen-networks.md) | Missed, not traced further |
 | `spread-warm` | 90 | [86 to 98](main-job-timed.md) | Missed by the median, not traced |
 | `files80` | 85 | 58, 70 | Missed, as above |
 | Back to 95% after paths work again, simulated | 5 s | 2.4 s, at worst 3.1, on 4 seeds | Met |
-| Off a throttled path, on real daemons | 5 s | 14 s | Missed, not traced |
+| Off a throttled path, on real daemons | 5 s | 14 s | [Since met](policers-and-throttles.md) |
 | Others' CUBIC at 40 ms, in short queues and behind policers, modelled | 80 | 77 to 95 | Missed in 4 cases of 9 |
 | Clean `main` keeps its rate and cost | 95% | [Not settled](main-job-timed.md#what-is-not-settled) | |
 | Calls beside transfers | No slower | [2.9 ms against 3.0](windows-timed.md), beside six | Not timed with every path full |
