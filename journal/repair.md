@@ -114,7 +114,7 @@ The likely cause is that a peer's 256 MiB was full, as the legs were not backlog
 
 ## What is left
 
-- **CPU.** Full, clean paths [get 14 to 17% less for each CPU-second](cost-of-streams.md).
+- **CPU.** Full, clean paths [get 10% less for each CPU-second](clean-lan.md).
 - **`TestOrderOfWholeAndFragmentedDatagrams`**, without `CAP_BPF`, once had 4 UDP datagrams out of order, at a load of over 300. Neither daemon dropped any, and UDP is never a stream. In 20 more runs, half of them with streams, none was out of order, and one with streams lost 1,411. The cause is not known.
 - A flow's first 24 KiB, and the flight at a sender's upgrade, are not repaired.
 - The metrics sum windows and repairs over all lanes, to bound their series. `status PEER` and `top` have each lane's.

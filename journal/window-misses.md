@@ -58,7 +58,7 @@ Rows with a link were not measured again.
 | Back to 95% after paths work again, simulated | 5 s | 2.4 s, at worst 3.1, on 4 seeds | Met |
 | Off a throttled path, on real daemons | 5 s | 14 s | [Since met](policers-and-throttles.md) |
 | Others' CUBIC at 40 ms, in short queues and behind policers, modelled | 80 | 77 to 95 | Missed in 4 cases of 9 |
-| Clean `main` keeps its rate and cost | 95% | [Not settled](main-job-timed.md#what-is-not-settled) | |
+| Clean `main` keeps its rate and cost | 95% | [100% and 90%](clean-lan.md) | Rate met, cost missed |
 | Calls beside transfers | No slower | [2.9 ms against 3.0](windows-timed.md), beside six | Not timed with every path full |
 | Toward a fast Nebula | 6.4 Gbit/s | [5.9](nebula-pace-under-loss.md) | Missed, not traced |
 | Ten minutes on real daemons | | | Not run |
