@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -198,4 +199,34 @@ func TestCLIOnAFrozenOrDeadDaemon(t *testing.T) {
 	wantOutput(t, a.command(3, "status"), "no daemon is running")
 	check(t, a.Start()) // over the stale socket
 	a.command(0, "status")
+}
+
+func TestPingByNameWaitsForTheLighthouse(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name, version, peer string
+		wakes               bool
+		status              int
+		want                string
+	}{
+		{"late", ours, "files", true, 0, "files .* runs laneway"},
+		{"absent", ours, "files", false, 1, "the lighthouse .* does not answer"},
+		{"a late Nebula", "1.11.1", "files", true, 1, "as Nebula's do not"},
+		{"a late Nebula's own name", "1.11.1", "lighthouse0", true, 0, "lighthouse0 .* runs nebula"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, lab.Options{})
+			lighthouse := s.addLighthouse(c.version, lab.DaemonOptions{})
+			s.add("files", ours, lab.DaemonOptions{}).reach(lighthouse, patience)
+			check(t, lighthouse.Pause())
+			a := s.add("a", ours, lab.DaemonOptions{})
+			wake := sync.OnceValue(lighthouse.Resume)
+			defer func() { check(t, wake()) }()
+			if c.wakes {
+				time.AfterFunc(2*time.Second, func() { _ = wake() })
+			}
+			wantOutput(t, a.command(c.status, "ping", "-c", "1", c.peer), c.want)
+		})
+	}
 }

@@ -112,22 +112,33 @@ func (b *backend) resolve(ctx context.Context, peer string) (api.Peer, error) {
 	return found[0], nil
 }
 
-// addressOf asks the lighthouses for a name that no peer has.
-func (b *backend) addressOf(ctx context.Context, peer string) (netip.Addr, error) {
+// addressOf asks the lighthouses, until the deadline, for a name that no peer has.
+func (b *backend) addressOf(ctx context.Context, peer string, deadline time.Time) (netip.Addr, error) {
 	if addr, err := netip.ParseAddr(peer); err == nil {
 		return addr, nil
 	}
 	known, err := b.resolve(ctx, peer)
 	if errors.Is(err, errNoPeerNamed) {
-		return b.parts.lookUp(ctx, peer, b.settings.current.Load().cfg.Lighthouse.Hosts)
-	} else if err != nil {
+		waiting, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		addr, whyNot := b.parts.lookUp(waiting, peer, b.settings.current.Load().cfg.Lighthouse.Hosts)
+		if whyNot == nil {
+			return addr, nil
+		}
+		// The peer may have got its tunnel meanwhile, as a Nebula lighthouse does just after this host starts.
+		if known, err = b.resolve(ctx, peer); errors.Is(err, errNoPeerNamed) {
+			err = fmt.Errorf("no tunnel to a peer named %q, and %w", peer, whyNot)
+		}
+	}
+	if err != nil {
 		return netip.Addr{}, err
 	}
 	return known.Addrs[0], nil
 }
 
 func (b *backend) Ping(ctx context.Context, peer string) (*api.Ping, error) {
-	addr, err := b.addressOf(ctx, peer)
+	deadline := time.Now().Add(api.PingWait)
+	addr, err := b.addressOf(ctx, peer, deadline)
 	if err != nil {
 		return nil, err
 	}
@@ -147,7 +158,7 @@ func (b *backend) Ping(ctx context.Context, peer string) (*api.Ping, error) {
 	var result outcome
 	select {
 	case result = <-done:
-	case <-time.After(api.PingWait):
+	case <-time.After(time.Until(deadline)):
 		result.err = errors.New("no answer")
 	case <-ctx.Done():
 		return nil, ctx.Err()

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -16,9 +17,9 @@ import (
 const (
 	// maxNameQueries bounds those that wait at a lighthouse. What is dropped is asked again.
 	maxNameQueries = 64
-	// A lookup repeats its query each nameRetry, for up to nameWait.
+	// A lookup asks each lighthouse up to nameTries times, nameRetry apart, once there is a tunnel to it.
 	nameRetry = 250 * time.Millisecond
-	nameWait  = 1500 * time.Millisecond
+	nameTries = 6
 )
 
 // hostNames lets a host ask its lighthouses for the address of a host with which it has no tunnel.
@@ -57,36 +58,57 @@ func (p *parts) answerNames(ctx context.Context) {
 	}
 }
 
-// lookUp returns the first address that any of the lighthouses has for a name.
+// askName sends a query to each of the lighthouses, and returns those to which there is a tunnel.
+func (p *parts) askName(ctx context.Context, name string, lighthouses []netip.Addr) []netip.Addr {
+	asked := slices.Clone(lighthouses)
+	if err := p.control.call(ctx, func(now mono.Time) {
+		asked = slices.DeleteFunc(asked, func(addr netip.Addr) bool {
+			return !p.plane.SendService(plane.ServiceMessage{Peer: addr, Service: wire.ServiceNameQuery, Body: []byte(name)}, now)
+		})
+	}); err != nil {
+		return nil
+	}
+	return asked
+}
+
+// lookUp returns the first address that any of the lighthouses has for a name, or says why there is none.
+// It waits until ctx ends for a lighthouse to which there is no tunnel yet.
 func (p *parts) lookUp(ctx context.Context, name string, lighthouses []netip.Addr) (netip.Addr, error) {
+	if len(lighthouses) == 0 {
+		return netip.Addr{}, errors.New("this host has no lighthouse to ask: try the peer's overlay address")
+	}
+	if len(name) > wire.MaxNameLen {
+		return netip.Addr{}, errors.New("that name is too long to ask a lighthouse for")
+	}
 	replies := make(chan plane.ServiceMessage, maxNameQueries)
 	p.hostNames.lookups.Store(replies, nil)
 	defer p.hostNames.lookups.Delete(replies)
-	silent := slices.Clone(lighthouses)
-	ctx, cancel := context.WithTimeout(ctx, nameWait)
-	defer cancel()
-	for ask := time.After(0); len(silent) > 0 && len(name) <= wire.MaxNameLen && ctx.Err() == nil; {
+	awaited, tries, denied := slices.Clone(lighthouses), map[netip.Addr]int{}, false
+	for ask := time.After(0); len(awaited) > 0 && ctx.Err() == nil; {
 		select {
 		case <-ask:
 			ask = time.After(nameRetry)
-			_ = p.control.call(ctx, func(now mono.Time) { // a failure leaves the lighthouses silent
-				for _, addr := range silent {
-					p.plane.SendService(plane.ServiceMessage{Peer: addr, Service: wire.ServiceNameQuery, Body: []byte(name)}, now)
-				}
-			})
+			awaited = slices.DeleteFunc(awaited, func(addr netip.Addr) bool { return tries[addr] >= nameTries })
+			for _, addr := range p.askName(ctx, name, awaited) {
+				tries[addr]++
+			}
 		case m := <-replies:
 			reply, err := wire.ParseNameReply(m.Body)
-			if i := slices.Index(silent, m.Peer); err == nil && reply.Name == name && i >= 0 {
+			if i := slices.Index(awaited, m.Peer); err == nil && reply.Name == name && i >= 0 {
 				if reply.Addr.IsValid() {
 					return reply.Addr, nil
 				}
-				silent = slices.Delete(silent, i, i+1)
+				awaited, denied = slices.Delete(awaited, i, i+1), true
 			}
 		case <-ctx.Done():
 		}
 	}
-	if len(silent) < len(lighthouses) {
-		return netip.Addr{}, fmt.Errorf("no tunnel to a peer named %q, and no lighthouse knows that name", name)
+	switch {
+	case denied:
+		return netip.Addr{}, errors.New("no lighthouse knows that name")
+	case len(awaited) > 0:
+		return netip.Addr{}, fmt.Errorf("the lighthouse %s does not answer: run 'laneway doctor'", awaited[0])
+	default:
+		return netip.Addr{}, errors.New("no lighthouse answers for names, as Nebula's do not: try its overlay address")
 	}
-	return netip.Addr{}, fmt.Errorf("no tunnel to a peer named %q, and no lighthouse answers for names, as Nebula's do not: try its overlay address", name)
 }
