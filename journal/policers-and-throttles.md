@@ -12,7 +12,7 @@ A policer has no queue. So a leg that has lately overflowed at under 3 ms now le
 
 Each row is six runs of 8 s on fresh seeds, on 32 quiet EPYC vCPUs. The first four rows ran in turn, and the others in turn in a second sitting.
 Those also had the first fix for throttles below, and allowed the queue after any overflow at under 8 ms. That was narrowed to 3 ms, to leave `main`'s queues of 5 ms alone.
-Every short path has since been given 3 ms, for the sake of `main`. That alone was not timed here, and the row with 4 ms is nearest to it.
+Every short path has since been given 3 ms, for the sake of `main`. [Below](#what-it-costs-elsewhere), *before* has that.
 
 | Sender's queue | Other changes | % of capacity: mean, worst | Gbit for each CPU-second |
 |---|---|---|---|
@@ -52,7 +52,19 @@ An outside script throttles each UDP flow of real daemons after 40 MB, for a min
 
 ## What it costs elsewhere
 
-In `simbench`, as the mean and worst % of the ideal, with each seed counted as at most 105.
+Real daemons on those 32 vCPUs, 05dc9cb0 against bb548381, three times in turn. The `main` cases had two fresh seeds of 7 s each time.
+
+| Case | Before | After |
+|---|---|---|
+| `main-policer`, % of capacity | 87, 87, 92, 96, 87, 92 | 93, 94, 95, 89, 95, 95 |
+| `main`, likewise; Gbit for each CPU-second | 99 to 100; 2.10 to 2.26 | 99 to 100; 2.02 to 2.31 |
+| `shallow`; `policers` | 98 to 99; 102 | 97 to 99; 102 |
+| `share/policer/4v4`, the others' % of an equal share | 91, 92, 96 | 92, 97, 98 |
+| `share/2ms/4v4`, likewise | 101, 95, 101 | **87, 87, 95** |
+
+So others in a 2 ms queue lose about 9 points, and stay above the 80 asked.
+
+In `simbench`, before short paths had their 3 ms, as the mean and worst % of the ideal, with each seed counted as at most 105.
 
 | Case | Seeds | Before | After |
 |---|---|---|---|
