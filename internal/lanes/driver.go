@@ -131,7 +131,7 @@ func (k *driver) tick(now mono.Time) {
 	if !wasBusy {
 		k.tunnel.SleepDeferred(path.ReportInterval) // before looking, so that no packet falls between
 	}
-	k.lanes[0].settleExchange(k.nextTick, now)
+	k.settleBase(k.nextTick, now)
 	k.mtuSearch.fitHop()
 	k.mtuSearch.fitFrames(now)
 	var awaiting bool

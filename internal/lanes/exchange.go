@@ -31,6 +31,11 @@ func (l *lane) settleExchange(began, now mono.Time) bool {
 	return !l.isNews(p)
 }
 
+// settleBase is settleExchange, unless the peer has asked for a report. A late host may read that before it looks at the data.
+func (k *driver) settleBase(began, now mono.Time) bool {
+	return !k.echoes.asked && k.lanes[0].settleExchange(began, now)
+}
+
 // heardActive takes word of data, which began at a time if the word was deferred. It returns by when a step must follow.
 func (k *driver) heardActive(began, now mono.Time) mono.Time {
 	if began == 0 {
@@ -39,8 +44,8 @@ func (k *driver) heardActive(began, now mono.Time) mono.Time {
 	}
 	if k.idleDue != 0 && k.nextTick == mono.Never && k.due > now {
 		k.tunnel.SleepDeferred(path.ReportInterval) // before looking, so that no packet falls between
-		if base := k.lanes[0]; base.settleExchange(began, now) {
-			base.sample(false, now)
+		if k.settleBase(began, now) {
+			k.lanes[0].sample(false, now)
 			k.wake(min(k.idleDue, k.senderWatch.watchStream(now)))
 			return mono.Never
 		}

@@ -1,9 +1,11 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -106,15 +108,48 @@ func TestPingedServersFailoversCostFewDatagrams(t *testing.T) {
 	})
 }
 
+// pauseHubOften stops the hub for some of every 450 ms.
+func (c crowd) pauseHubOften(pause time.Duration) {
+	for i := range 30 {
+		c.After(time.Duration(i)*450*ms, func() { c.hub.Pause(pause) })
+	}
+}
+
+// lateServerLosesAPath returns the answers to the pings of its 200 peers.
+func (s scene) lateServerLosesAPath(pause time.Duration) []*sim.Flow {
+	c, answers := s.pingedServer(200)
+	c.pauseHubOften(pause)
+	s.run(4 * second)
+	s.Net.Links[0].Dead = true
+	s.run(2 * promise)
+	return answers
+}
+
+// Such a hub reads the probes for a lost answer before it hears of the ping itself.
+func TestLateServerLeavesADeadPath(t *testing.T) {
+	eachSeed(t, func(s scene) { s.stallsAtMost(promise, s.lateServerLosesAPath(150*ms)) })
+}
+
+func TestVeryLateServerLeavesADeadPath(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		var symptom error
+		for _, f := range s.lateServerLosesAPath(300 * ms) {
+			if stall := f.Stall(); stall > promise {
+				symptom = fmt.Errorf("a flow stalled for %v", stall)
+				s.want(stall < promise+second, "%v", symptom)
+			}
+		}
+		knownbug.Sometimes(s, "late-hub-fails-over-slowly", symptom)
+	})
+}
+
 // The hub runs for a third of the time.
 func TestLateServerIsSentFewProbes(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		const peers = 200
 		c, _ := s.pingedServer(peers)
 		before := c.rebuilt()
-		for i := range 30 {
-			s.After(time.Duration(i)*450*ms, func() { c.hub.Pause(300 * ms) })
-		}
+		c.pauseHubOften(300 * ms)
 		s.run(3 * second)
 		rate := s.controlRate(10 * second)
 		s.want(rate < peers && c.rebuilt() == before, "%d control datagrams a second, and %d handshakes and failovers", rate, c.rebuilt()-before)

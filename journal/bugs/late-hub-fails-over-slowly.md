@@ -1,0 +1,13 @@
+# Partly open: a late hub leaves a dead path slowly
+
+**Found by** [timing a hub with 10,000 peers](../light-peers.md). In one run of three, 21 peers had no answer to their pings for over 3.1 s, and one for 3.72 s. The hub's control plane was up to 0.2 s late.
+That run's peers were not traced. A simulated hub that is stopped for part of every 450 ms shows two causes.
+
+**Fixed: a failed exchange passed for a good one.** A ping and its answer stand as each other's acknowledgement, until the peer's probes say otherwise.
+A late hub read those probes first, when there was nothing to undo, and then settled the exchange. So it noticed only at the next ping. No exchange is now settled while a report is asked for.
+With stops of 150 ms, 7 seeds of 30 had a silence of over 3 s, and now none. The first attempt guarded only the path that needs no step, and changed nothing, as the tick settled it instead.
+
+**Left.** Each round of the peer's search, and of the hub's own, waits for the hub, and the timeouts are lengthened for its lateness. A failover of over a second loses two pings, which is a silence of 3 s.
+With stops of 300 ms, one peer of 200 is silent for 3.15 s on 1 seed of 8. With 400 ms, 1 to 7 are on every seed, for up to 4.05 s.
+
+**Tests.** `TestLateServerLeavesADeadPath`, and `TestVeryLateServerLeavesADeadPath` as an expected failure.
