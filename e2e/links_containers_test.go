@@ -41,8 +41,8 @@ func TestALinkIsAdvertisedBeforeOlderBridges(t *testing.T) {
 	b := startNode(t, l.Hosts[1], options)
 	a := startNode(t, l.Hosts[0], options)
 	a.script(`for i in {17..28}; do ip link add br$i up type bridge; ip address add 172.$i.0.1/16 dev br$i; done
-		ip link add lan0 index 900 up type veth peer name lan0 netns $B; ip address add 10.77.0.1/24 dev lan0; ip route add prohibit 10.0.0.2`, b)
-	b.script("ip link set lan0 up; ip address add 10.77.0.2/24 dev lan0; ip route add prohibit 10.0.0.1", b)
+		ip link add lan0 index 900 up type veth peer name lan0 netns $B; ip address add 10.76.0.1/24 dev lan0; ip route add prohibit 10.0.0.2`, b)
+	b.script("ip link set lan0 up; ip address add 10.76.0.2/24 dev lan0; ip route add prohibit 10.0.0.1", b)
 	time.Sleep(routesApply)
 	check(t, a.Reload()) // which lists the addresses at once
 	b.reach(a, patience)
