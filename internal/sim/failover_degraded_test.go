@@ -58,7 +58,7 @@ func (f *busyFleet) addFlow(from, to *sim.Host, gap time.Duration, size int, rel
 	size += len(f.flows)
 	length := size + 28 + wire.Overhead
 	if relayed {
-		length += wire.Overhead
+		length += wire.FrameOverhead
 	}
 	f.byLength[length] = len(f.flows)
 	f.flows = append(f.flows, f.AddFlow(from, to, gap, size))
