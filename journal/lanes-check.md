@@ -34,7 +34,10 @@ The second width search was not restored, so such a hop is not probed at the len
 **A gap remains.** It was found with seed 137889: nine hosts, paths of 3 Mbit/s, and a relay that is handed over to da8302b while UDP alone nearly fills its hop.
 Relayed TCP stalled for up to 28 s before the fix, and 9 s after. With da8302b everywhere the longest was 3.3 s. One run of each is little, and the cause is not established.
 One suspect: behind a relay of da8302b, the pair cuts its longest packets in two, which doubles their exposure to a full queue. da8302b sent them whole.
-By reading, `fitFrames` counts only lane frames, so such a hop never looks for a wider path.
+That cutting was real, and is fixed. Only lane frames made a hop look for a wider path, and the pair left room for 40 bytes where Nebula's form adds 32 (`TestPairBehindAnOlderRelaySendsWholeWhatItsHopCarries`).
+
+Whether it caused the stall is unproved, as a smaller scene did not repeat that. Three hosts had paths of 3 Mbit/s, a relay of da8302b, four CUBIC transfers, and UDP at 93% of a path. There was no handover.
+In three runs of 30 s each, the longest stalls were 0.5, 0.5 and 0.8 s before the fix, 0.4, 0.5 and 1.4 s after it, and 0.5, 0.8 and 1.1 s with da8302b at the ends.
 
 ## The runs
 

@@ -79,11 +79,46 @@ Three runs each on 32 cores. The later ones shared their machine, and rose as it
 
 At 1a8fe5a9 a relay on two cores had answered 6,301, 7,722 and 9,211 of 10,000 peers after 15 s, and had not settled after 30. The last run then needed 71% of a core, with no flow silent for over 1.01 s.
 
+## Acknowledgements
+
+With enough cores the lab gave 87 to 89% at 2 ms, and 80 to 83% at 60. The guess was that a hop left a path or two unused. It was wrong: in 17 trials of 18, every path of both hops carried its share. Figures of 70 to 79% came from starved cores.
+
+The simulation had the same miss. All eight lanes' round trips rose and fell together, from 60 ms to 137 and once to 304, so their acknowledgements shared one queue.
+A stream of small packets leaves any lane that is full, or slower than the base. At a relay every path is full, as it sends both directions. So those streams crowded onto one path, and moved as one.
+
+These are means of eight simulated seeds, in % of capacity. The first six rows count seconds 2 to 8, and the last three 3 to 6.
+
+| Change | 2 ms | 60 ms |
+|---|---|---|
+| None | 87.8 | 77.4 |
+| No trial moves and no exchanges. They looked harmful, as a lane that the other hop limits seems to have room | 87.8 | 76.6 |
+| That, with every small packet on a base that never moves | 88.0 | 81.9 |
+| Small packets ignore queues on the hops | 90.5 | 80.9 |
+| On the hops and at a relayed pair's ends | 92.4 | 85.1 |
+| On every tunnel. Calls would then wait in the transfers' queues | 92.3 | 86.3 |
+| **Only relayed acknowledgements ignore queues. They still avoid a path that is 5 ms longer** | 92.1 | 87.3 |
+| They also turn heavy at a sixteenth of the rate | 91.5 | 87.3 |
+| They also keep off the base (`acks-off-the-base.patch`) | 91.6 | 87.1 |
+
+On paths of 20 Mbit/s acknowledgements are light, and two thirds take one path. The last row cuts that to 38%, but adds no goodput.
+
+Real daemons gained less. Here are three runs of each in turn, on 32 cores, before and after 88d6d6a8. **The target of 90% is still missed.**
+
+| Case | Before | After |
+|---|---|---|
+| `relay2` | 86.2, 87.2, 88.1 | 87.9, 88.4, 89.6 |
+| `nats-random` | 82.3, 87.0, 87.6 | 87.4, 87.8, 89.0 |
+| `relay60` | 78.7, 80.3, 82.7 | 82.8, 83.7, 85.9 |
+| `relay60` with `lanes.open: always` | 81.4, 83.2, 83.3 | 85.6, 86.3, 87.9 |
+
+At 60 ms the start costs about three points. Connections that are opened in turn make no rush, so they begin on one path. HyStart then ends most slow starts at a window of about 56, and the paths take 4 s to fill.
+The rest of the miss is not traced. Acknowledgements add about 4% to what the relay sends. Not tried: sending fewer of them, and opening lanes when idle connections resume together.
+
 ## Wrong guesses
 
 - Relayed transfers seemed to fill 6.1 to 6.6 long paths where direct ones filled 7.6. I blamed the hops' late lanes, and then their moves. In fact eight first windows overflowed the scene's 20 ms queue,
   and with 40 more bytes each, two connections lost a packet in slow start and not one. With 30 ms, relayed goodput is 98% of direct, and 93% with 0.2% loss.
-- On short paths a relay loses about 7% that no design can recover. Its link carries the other direction's acknowledgements, each in a frame, in the queues that the data fills.
+- I took it that on short paths a relay loses about 7% that no design can recover. [Some was recovered](#acknowledgements). Its link carries the other direction's acknowledgements, each in a frame, in the queues that the data fills.
 
 ## What is left
 

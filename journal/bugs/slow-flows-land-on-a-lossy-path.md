@@ -30,4 +30,8 @@ An idle lane has no losses on record, so the record cannot help there. A sender 
 **With lane windows** the base is overfilled less. In 160 faults on the same 20 seeds, flows landed 4 times with windows off and never with them on. In 240 more with them on, they landed twice.
 That is about a fifth as often, by small counts. Those two were not traced, so the bug stays open.
 
+**Relayed flows** were invisible to both tests once a frame took 40 bytes and not 32, as they tell a flow by its length. They count again. In 128 faults one landed, and none was there after 2.5 s.
+By reading, a channel that is new at a hop does not wait for a proof, however old its flow. Making it wait gave no landing, but three of direct flows where there had been one. Such counts are chance, so it was not kept.
+In `TestPromisesHoldInChaos`, seed 51095075, a relay put a UDP flow's frames on a flapping path for 0.6 s, 3.3 s into the fault. That may be this bug, and was not traced.
+
 **Test.** `TestNoSlowFlowLandsOnAPathThatHasLongBeenLossy`, an expected failure. A change to path control redraws its seed.
