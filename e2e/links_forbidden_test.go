@@ -30,9 +30,9 @@ var (
 )
 
 // secondWire gives a host with one link another, straight to b, and a better route by it.
-const secondWire = `ip link add eth1 up type veth peer name wire0 netns $B; ip address add 10.71.0.1/24 dev eth1
-	nsenter -n -t $B bash -ec 'ip link set wire0 up; ip address add 10.71.0.2/24 dev wire0'; sysctl -q net.ipv4.conf.{all,eth0}.rp_filter=0
-	ip route add default via 169.254.0.1 dev eth0 onlink metric 5000; ip route delete default; ip route add default via 10.71.0.2`
+const secondWire = `ip link add eth1 up type veth peer name wire0 netns $B; ip address add 10.76.0.1/24 dev eth1
+	nsenter -n -t $B bash -ec 'ip link set wire0 up; ip address add 10.76.0.2/24 dev wire0'; sysctl -q net.ipv4.conf.{all,eth0}.rp_filter=0
+	ip route add default via 169.254.0.1 dev eth0 onlink metric 5000; ip route delete default; ip route add default via 10.76.0.2`
 
 func TestNothingIsSentWhereItIsForbidden(t *testing.T) {
 	t.Parallel()
@@ -157,7 +157,7 @@ func TestAFullTableOfFilesLiftsNoBanAndEndsNoWatcher(t *testing.T) {
 	g := newTwoGateways(t)
 	client, gateway := g.addClient(ours, lab.Settings{"tun.unsafe_routes": nil, "tun.use_system_route_table": true}.With(neverEth1)), g.gateways[0]
 	client.reach(gateway, patience)
-	client.script("ip link add eth1 up arp off type veth peer name far; ip link set far up; ip address add 10.71.0.1/24 dev eth1", gateway)
+	client.script("ip link add eth1 up arp off type veth peer name far; ip link set far up; ip address add 10.76.0.1/24 dev eth1", gateway)
 	time.Sleep(routesApply)
 
 	var limit unix.Rlimit
@@ -190,9 +190,9 @@ func TestAFullTableOfFilesLiftsNoBanAndEndsNoWatcher(t *testing.T) {
 func TestALinkIsRenumbered(t *testing.T) {
 	t.Parallel()
 	_, a, b := newPair(t, lab.Options{}, ours, ours)
-	a.script(`ip link add eth1 up type veth peer name eth1 netns $B; ip address add 10.71.0.1/24 dev eth1; ip address add 10.78.0.1/24 dev eth1
-		ip address flush dev eth0; ip route add 10.0.0.2 via 10.71.0.2`, b)
-	b.script(`ip address flush dev eth0; ip link set eth1 up; for a in 10.0.0.2/32 10.71.0.2/24 10.78.0.2/24; do ip address add $a dev eth1; done`, b)
+	a.script(`ip link add eth1 up type veth peer name eth1 netns $B; ip address add 10.76.0.1/24 dev eth1; ip address add 10.78.0.1/24 dev eth1
+		ip address flush dev eth0; ip route add 10.0.0.2 via 10.76.0.2`, b)
+	b.script(`ip address flush dev eth0; ip link set eth1 up; for a in 10.0.0.2/32 10.76.0.2/24 10.78.0.2/24; do ip address add $a dev eth1; done`, b)
 	check(t, a.Configure(lab.Settings{"lighthouse.remote_allow_list": map[string]bool{"10.76.0.0/14": false}}))
 	check(t, a.Reload())
 	time.Sleep(routesApply)
@@ -200,7 +200,7 @@ func TestALinkIsRenumbered(t *testing.T) {
 	running := bothWays(a, b, traffic.BulkOptions{})
 	a.script("ip route replace 10.0.0.2 via 10.78.0.2", b)
 	time.Sleep(routesApply)
-	b.script(`nft 'add table ip edge; add chain ip edge in { type filter hook prerouting priority 0; }; add rule ip edge in ip saddr 10.71.0.1 drop'`, b)
+	b.script(`nft 'add table ip edge; add chain ip edge in { type filter hook prerouting priority 0; }; add rule ip edge in ip saddr 10.76.0.1 drop'`, b)
 	time.Sleep(failoverLimit + time.Second)
 	for _, load := range running.finish() {
 		load.onceInOrder().stallsAtMost(failoverLimit)
