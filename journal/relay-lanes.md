@@ -114,6 +114,9 @@ Real daemons gained less. Here are three runs of each in turn, on 32 cores, befo
 At 60 ms the start costs about three points. Connections that are opened in turn make no rush, so they begin on one path. HyStart then ends most slow starts at a window of about 56, and the paths take 4 s to fill.
 The rest of the miss is not traced. Acknowledgements add about 4% to what the relay sends. Not tried: sending fewer of them, and opening lanes when idle connections resume together.
 
+`user-hard-nats-get-no-lanes`, whose ceiling is 91% and which once gave 72, could be run only on a machine with a load of 24 to 109. In six runs of each it gave 39 to 45% before, and 35 to 45% after.
+All eight lanes carried data. Its direct control gave 82%. That the load explains the fall is not proved.
+
 ## Wrong guesses
 
 - Relayed transfers seemed to fill 6.1 to 6.6 long paths where direct ones filled 7.6. I blamed the hops' late lanes, and then their moves. In fact eight first windows overflowed the scene's 20 ms queue,
