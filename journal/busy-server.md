@@ -54,7 +54,7 @@ The rival could only be run on four cores of a shared machine, where the clients
 | The same on 8 × 250 Mbit/s | 0.3; 0.5 | 1.0; 1.5 |
 
 Before this work, those 300 unshaped clients got 0.3; 0.3, and the rival 2.3; 2.9.
-**Twice the rival's figure is missed, and with starved clients the rival still carries more.** On shaped paths 300 starved clients got a quarter of its rate, which was not traced. 1,000 clients were not run.
+**Twice the rival's figure is missed, and with starved clients the rival still carries more.** On shaped paths 300 starved clients got a quarter of its rate, which was not traced. It [did not recur](busy-server-timed.md) with the clients on four cores. 1,000 clients were not run.
 
 ## The roofline, and what is left
 

@@ -1,6 +1,6 @@
 # What a light peer costs a hub
 
-**Problem.** A hub on two cores with 10,000 peers [missed most of its targets](one-hub-for-ten-thousand.md). It was profiled again, and four changes were made. **None of them has been timed in a crowd**, so every miss stands.
+**Problem.** A hub on two cores with 10,000 peers [missed most of its targets](one-hub-for-ten-thousand.md). It was profiled again, and four changes were made. They were [timed later](light-peers.md#what-each-gains), and every miss stands.
 
 | Target | Goal | Last measured | Verdict and cause |
 |---|---|---|---|
