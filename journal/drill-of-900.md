@@ -37,8 +37,23 @@ All four stalls were at servers on the busiest machine, which had less to spare 
 
 **The seven datagrams were the drill's doing.** Its hosts share a machine's address by the kernel's NAT, each with a block of ports. The sender's log has a Laneway peer roam from port 19848 to 16276, which is in a Nebula's block on the same machine.
 That peer owns no such port, so the NAT had changed it. The sender then probed the peer there from other ports, and the drill delivered those to the Nebula. My first guess, a stray NAT scan, was wrong.
-The drill now translates each host only to ports of its own block.
+The first fix translated each host only to ports of its own block.
 
-## The question that is left
+## The second question
 
 Does the final code hold every promise at 900 hosts, with that fault of the drill mended? It runs on as many machines, with the same seed and with a fresh one.
+
+**No.** These machines were slower, and the busiest had 6% to spare. The code was 9ae20f14.
+
+| Seed | Stalls of over 3 s | Datagrams that a Nebula should not get |
+|---|---|---|
+| 567440834 | **22** of 30,627 flows, the longest 6.5 s. 20 were from hosts on three machines that were over 90% busy | 0 |
+| 783232951 | **2** of 30,892, the longest 4.0 s | **24**, from one host |
+
+The first fix was wrong. That host's log still has peers at ports such as 43575, which are in no block. So it is the receiving machine's NAT that changes them, and many changed as the last crowd met.
+The log does not have the port that these 24 went to, so for them the cause is inferred.
+
+## The third question
+
+The drill now rewrites addresses with no state, and cannot change a port. Does a Nebula still get Laneway's datagrams? If so, the fault is the daemon's.
+It has shown only at 900 hosts, in two runs of three, so the same two plans run again on as many machines.

@@ -23,6 +23,7 @@ const (
 	forwarding = "/proc/sys/net/ipv4/ip_forward"
 	// Offsets in the IPv4 and UDP headers.
 	sourceAddr, destAddr = 12, 16
+	checksum             = 10
 	destPort             = 2
 )
 
@@ -100,19 +101,12 @@ func (g *gateway) add(first uint16) (*lab.LANHost, error) {
 	in := slices.Concat(isUDP(), headerIs(destAddr, g.addr), rule{
 		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: destPort, Len: 2},
 		&expr.Range{Op: expr.CmpOpEq, Register: 1, FromData: port(first), ToData: port(first + poolPorts)},
-		&expr.Immediate{Register: 1, Data: h.Addr.AsSlice()},
-		&expr.NAT{Type: expr.NATTypeDestNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1},
-	})
-	// The kernel may change a source port, as when both ends' first datagrams cross. It must not take another host's.
-	out := slices.Concat(headerIs(sourceAddr, h.Addr), rule{
-		&expr.Immediate{Register: 1, Data: g.addr.AsSlice()},
-		&expr.Immediate{Register: 2, Data: port(first)},
-		&expr.Immediate{Register: 3, Data: port(first + poolPorts)},
-		&expr.NAT{Type: expr.NATTypeSourceNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1, RegProtoMin: 2, RegProtoMax: 3},
-	})
+	}, rewrite(destAddr, h.Addr))
+	out := slices.Concat(headerIs(sourceAddr, h.Addr), rewrite(sourceAddr, g.addr))
 	return h, cmp.Or(
-		g.addRules(&nftables.Chain{Name: "in", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityNATDest}, in),
-		g.addRules(&nftables.Chain{Name: "out", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityNATSource}, out),
+		g.addRules(&nftables.Chain{Name: "in", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw}, slices.Concat(in, untracked())),
+		g.addRules(&nftables.Chain{Name: "inside", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw}, slices.Concat(headerIs(sourceAddr, h.Addr), untracked())),
+		g.addRules(&nftables.Chain{Name: "out", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityNATSource}, out),
 	)
 }
 
@@ -203,4 +197,18 @@ func headerIs(offset uint32, addr netip.Addr) rule {
 		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4},
 		&expr.Cmp{Register: 1, Data: addr.AsSlice()},
 	}
+}
+
+// rewrite changes an address, and keeps no state. The kernel's own NAT also changes ports when two ends' first datagrams cross,
+// and a host then seems to be at a port that belongs to another.
+func rewrite(offset uint32, to netip.Addr) rule {
+	return rule{&expr.Immediate{Register: 1, Data: to.AsSlice()}, &expr.Payload{
+		OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4,
+		CsumType: expr.CsumTypeInet, CsumOffset: checksum, CsumFlags: unix.NFT_PAYLOAD_L4CSUM_PSEUDOHDR,
+	}}
+}
+
+// untracked keeps a packet out of conntrack. It still asks for its state, as that makes the kernel join fragments, of which only the first has ports.
+func untracked() rule {
+	return rule{&expr.Notrack{}, &expr.Ct{Key: expr.CtKeySTATE, Register: 1}}
 }
