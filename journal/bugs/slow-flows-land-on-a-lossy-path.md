@@ -34,4 +34,6 @@ That is about a fifth as often, by small counts. Those two were not traced, so t
 By reading, a channel that is new at a hop does not wait for a proof, however old its flow. Making it wait gave no landing, but three of direct flows where there had been one. Such counts are chance, so it was not kept.
 In `TestPromisesHoldInChaos`, seed 51095075, a relay put a UDP flow's frames on a flapping path for 0.6 s, 3.3 s into the fault. That may be this bug, and was not traced.
 
+**It can fail CI.** A relay's frames landed on a flapping path for 0.6 s in [one run of nine](../closing-check-5.md#before-the-last-commits) of `TestPromisesHoldInChaos` on five cores.
+
 **Test.** `TestNoSlowFlowLandsOnAPathThatHasLongBeenLossy`, an expected failure. A change to path control redraws its seed.
