@@ -202,7 +202,7 @@ relay-pings|new control=1.33,1.33,1.33|old control=13.6,13.8,13.5
 relay-dead|new stall=618,625,1036 udpstall=330,326,333
 ```
 
-On the Zen 5, with subjects in the order in which they ran:
+On the Zen 5, with subjects in the order in which they ran. Those of `trunk` and `loss40` ran side by side:
 
 ```
 main 73610|new gbit=18.2 cap=99.1 cpu=3.25|multiport gbit=9.16 cap=50 cpu=1.89|baseline gbit=12.9 cap=70.3 cpu=1.92|nebula gbit=0.952 cap=5.19 cpu=0.381|bare gbit=13.8 cap=75
