@@ -57,3 +57,25 @@ The log does not have the port that these 24 went to, so for them the cause is i
 
 The drill now rewrites addresses with no state, and cannot change a port. Does a Nebula still get Laneway's datagrams? If so, the fault is the daemon's.
 It has shown only at 900 hosts, in two runs of three, so the same two plans run again on as many machines.
+
+**It does not**, in 12.7 million datagrams, and no log has a port outside the blocks. But 21 and 49 transfers stalled, and the first run's machines were not full.
+
+## A regression that the stalls showed
+
+Nearly all were a client's first connection to a server that had crashed, up to 45 s before. The wait followed how long that pair had taken to meet, two minutes earlier. These are Laneway pairs of seed 567440834:
+
+| Wait for the first byte, s | 0 | 1 | 2 | 3 |
+|---|---|---|---|---|
+| Pairs at da8302b | 17 | 396 | 2 | 0 |
+| Pairs at 9ae20f14 | 34 | 261 | 103 | 19 |
+| Their median time to meet at the start, s | 1.0 | 0.7 | 1.7 | 2.3 |
+
+A recv_error earns four tests before a new handshake, half a round trip apart. Between Laneways that round trip was the handshake's for good, with its wait in the server's queue.
+da8302b has the same rule. By reading, its lanes' search failed first and started the handshake, and `resetPause` now puts that search off.
+
+Those tests now allow for at most 250 ms of a handshake's round trip. In `TestCrashedPeerIsSoonCalledHoweverSlowTheLastHandshake` a flow resumes in 0.71 s, and failed the limit of 1 s before.
+The cost is that a forged recv_error can cause one needless handshake where a round trip is over 0.66 s. The lanes' own round trip was not used, since a light tunnel may have measured none.
+
+## The fourth question
+
+Does the drill hold with that fix? One machine's 480 hosts met too quickly to show the fault, so the same two plans run on 15 machines.

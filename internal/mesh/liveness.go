@@ -35,6 +35,9 @@ const (
 	wasIdle = 2 * time.Second
 	// recvErrorGap spaces the rounds of tests that recv_errors can start.
 	recvErrorGap = 250 * time.Millisecond
+	// maxHandshakeTrip is how much of a handshake's round trip the quick tests allow for. The rest was most likely
+	// the peer's queue, which has long gone. A lost tunnel is so replaced before TCP repeats a SYN.
+	maxHandshakeTrip = 250 * time.Millisecond
 )
 
 // livenessState is what liveness keeps for each tunnel.
@@ -357,7 +360,11 @@ func (l *liveness) probe(t *hostmap.Tunnel, now mono.Time) {
 			gap = hostmap.QuickGap * hostmap.QuickTests
 		}
 	case !redial:
-		gap = min(hostmap.SlowGap, hostmap.QuickGap+t.RoundTrip()/2)
+		rtt, timed := t.Controller().RTT(t)
+		if !timed {
+			rtt = min(t.RTT, maxHandshakeTrip)
+		}
+		gap = min(hostmap.SlowGap, hostmap.QuickGap+rtt/2)
 	}
 	if redial && p.symptom != hostmap.GotRecvError && p.waited < path.MaxQueue {
 		l.dialer.Relocate(t, now)

@@ -245,3 +245,24 @@ func TestRepliesToNebulasNextHandshakeLeaveFromOtherPorts(t *testing.T) {
 		s.resume(promise, []*sim.Flow{flow})
 	})
 }
+
+// A new connection's second SYN, after 1 s, must find a tunnel.
+func TestCrashedPeerIsSoonCalledHoweverSlowTheLastHandshake(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b := s.AddHost("a"), s.AddHost("b")
+		a.Knows(b)
+		usual := b.JobTime
+		b.JobTime = 2300 * ms
+		s.startAll()
+		first := s.AddFlow(a, b, 200*ms, 100)
+		s.run(5 * second)
+		first.Stop()
+		s.want(first.Received > 0, "the hosts did not meet")
+		s.run(60 * second)
+		b.Kill()
+		b.JobTime = usual
+		b.Start()
+		s.run(10 * second)
+		s.resume(second, []*sim.Flow{s.AddFlow(a, b, 50*ms, 100)})
+	})
+}
