@@ -155,7 +155,7 @@ Its Laneway peers share that budget, so 12 of the 17 stalls were between Laneway
 
 Some of it is left. The servers' moves took up to 3 s of a blackhole on 225 machines at `409eaad`, and now take 5. On 90 they took 5, and now take up to all 10. A connection that Nebula opened meanwhile waited up to 7.2 and 11.4 s, where it had waited 2.1 and 3.1.
 
-[The manual](../docs/scale.md#figures) has the other figures. The aim that no pair be slower to meet than Nebula's is still **missed** in the last crowd: 2.1 s for Laneway pairs at the 99th percentile, against 1.4.
+[A later entry](drill-of-900.md#earlier-runs) has the other figures. The aim that no pair be slower to meet than Nebula's is still **missed** in the last crowd: 2.1 s for Laneway pairs at the 99th percentile, against 1.4.
 With seed 242118273, a Nebula server shared its VM with a Laneway lighthouse. For 20 s the VM had no idle time, the lighthouse read about 10,000 datagrams a second, and the server got a tenth of a core.
 440 of its pairs did not meet in that time, whichever software called. Whether a Nebula lighthouse would have left it more was not measured.
 

@@ -79,3 +79,53 @@ The cost is that a forged recv_error can cause one needless handshake where a ro
 ## The fourth question
 
 Does the drill hold with that fix? One machine's 480 hosts met too quickly to show the fault, so the same two plans run on 15 machines.
+
+**No, and these were the worst runs.** [The manual](../docs/scale.md#figures) has their figures. Four of these machines were out of CPU, one of them in the site that restarts.
+
+| Seed, at 3f0685a1 | Stalls of over 3 s | With an end on that machine | On the other three | Elsewhere |
+|---|---|---|---|---|
+| 567440834 | 173, one of 34 s | 159 | 14 | 0 |
+| 783232951 | 83 | 40 | 41 | 2 |
+
+The fix did what it was for. At the four restarted Laneway servers on other machines, 6 first connections of 304 waited 2 s or more, against 90 of 358 before. The fifth server was on the starved machine, and its clients waited up to 24 s.
+Each pair of runs had fresh machines, so nothing here rules out that the sooner handshakes made a starved server worse.
+
+## What is left
+
+- Of seven runs of this release's code, one had no stall. Sixty hosts on 8 of these vCPUs leave too little slack to tell the daemon from the machine, so the fewest machines were too few. Try 30.
+- **Laneway starts more slowly than it did.** With 60 daemons starting together on a machine, ours took a median of 1.9 s, da8302b's 0.6 and Nebula's 0.3. On the starved machine ours took 15 to 24 s, and Nebula's 2 to 5. Twenty that started on one quiet machine showed no clear difference. It is not traced.
+- Only UDP is translated inward, so the drill's hosts now get no ICMP errors.
+
+## Earlier runs
+
+**360 hosts on one machine held every promise**, over 1.8 million datagrams and 12,704 flows. Twelve namespaces stood for the machines, with two cores each.
+The code was aef924b, with `--lanes-always --max-file 1000000` and Nebula 1.6.1, 1.9.5 and 1.11.1. With a path dead for 10 s, the worst UDP silence was 0.42 s in pairs with a Laneway host, and 10.5 s between Nebulas.
+With a site down for 5 s it was 7.0 s. That is one run: in [another](drill-on-one-machine.md), where two machines shared their cores with other work, there were 127 stalls of over 3 s.
+
+900 hosts ran on VMs of 2 cores, in three sites 2 to 40 ms apart, with `--lanes-always` and Nebula 1.6.1, 1.9.5 and 1.11.1. The code was 2024577 on 225 machines, and a71441e on 90. Each fleet ran once.
+The VMs' network is tunnelled on their own cores, with an MTU of 60,000, and their speeds differ by up to a factor of 2.
+
+Promises 1, 2, 3 and 5 held over 4.8 million datagrams in each mixed fleet. **Promise 4 did not.** No UDP flow stalled, but some TCP transfers did.
+All of them came in two crowds: just after the restart, and as all hosts pinged every server at the end.
+
+A mixed fleet's cell gives its Laneway pairs, its mixed pairs and its Nebula pairs. The last column is the plan of 90 machines with `--stock 1`, on other VMs.
+
+| Seconds | 225 machines, 4 hosts each | 90 machines, 10 hosts each | The same, all Nebula |
+|---|---|---|---|
+| Worst UDP silence, with a path dead for 10 s | 0.36, 0.50, 11.0 | 0.45, 0.53, 10.5 | 10.9 |
+| With a site cut off for 15 s | 15.8, 16.0, 20.0 | 15.6, 15.9, 19.4 | 16.5 |
+| With a site down for 5 s | 10.1, 10.5, 10.1 | 9.7, 9.7, 10.3 | 13.8 |
+| First answer when 27,747 pairs meet at once, 99th percentile | 6.3, 10.7, 17.5† | 8.6, 9.4, 6.6 | 14.1 |
+| The same after the restart | 4.9, 5.5, 5.6 | 4.3, 5.2, 5.2 | 8.9 |
+| The same at the end | 2.7, 2.7, 3.2 | 2.1, 3.3, 4.1 | **1.4** |
+
+† This leaves out **440 pairs that did not meet** in the first 20 s, half of them two Nebulas. All had one Nebula server, which shared a saturated VM with a Laneway lighthouse. Every pair met later.
+
+| Stalls and load | 225 machines | 90 machines | All Nebula |
+|---|---|---|---|
+| Stalls over 3 s in pairs with a Laneway host, and the longest | **9** of 31,746 flows, 5.1 s | **13** of 31,333, 5.2 s | |
+| In Nebula pairs, from the restart on | 92 of 8,328 transfers, 7.2 s | 157 of 8,351, 11.4 s | 532 of 36,563, 8.2 s |
+| Longest wait of a connection that Nebula opened during a blackhole | 7.2 s | 11.4 s | |
+| Most datagrams that one server was sent in the last crowd | 48,000 | 55,000 | 11,000 |
+
+Laneway hosts probe a server that is slow to answer, and so make it slower, for its Nebula clients too. The host with the most lanes ended with 899 peers and 3,592 lanes, in 114 MB.

@@ -14,6 +14,6 @@ Each had two cores of its own, by `taskset`. The plan was `--hosts-per-machine 3
 The last run was made to test the guess that the compilers were the cause. One run each way supports that, and does not prove it.
 The whole machine was 50 to 65% busy, so those 24 cores had little to spare.
 
-Its figures are in [the manual](../docs/scale.md#figures). One mixed pair of 768 took 6.8 s to meet after the restart, where the 99th percentile was 1.2 s. The drill does not judge that, and it is not traced.
+Its figures are in [the later entry](drill-of-900.md#earlier-runs). One mixed pair of 768 took 6.8 s to meet after the restart, where the 99th percentile was 1.2 s. The drill does not judge that, and it is not traced.
 
 At 2c735f4, after the last fix, 360 hosts held every promise again, in one run. The slowest first answer after the restart took 1.3 s between Laneways and 1.6 s in a mixed pair.
