@@ -87,7 +87,7 @@ Does the drill hold with that fix? One machine's 480 hosts met too quickly to sh
 | 567440834 | 173, one of 34 s | 159 | 14 | 0 |
 | 783232951 | 83 | 40 | 41 | 2 |
 
-The fix did what it was for. At the four restarted Laneway servers on other machines, 6 first connections of 304 waited 2 s or more, against 90 of 358 before. The fifth server was on the starved machine, and its clients waited up to 24 s.
+The fix did what it was for. At the four restarted Laneway servers on other machines, 6 first connections of 303 waited 2 s or more, against 90 of 358 before. The fifth server was on the starved machine, and its clients waited up to 24 s.
 Each pair of runs had fresh machines, so nothing here rules out that the sooner handshakes made a starved server worse.
 
 ## What is left
