@@ -90,6 +90,29 @@ Until its next restart such a daemon has no state directory that it can write. S
 | A lane's 8% loss is named at 1 Mbit/s | The old case was tried, and fails. So few packets are not judged, by design |
 | Half-open connections, punches and the firewall's three differences | Kept. They are by design |
 
+## Again after `3f0685a1`
+
+That is the one later change to the daemon. A model that did not write it read it, and ran each of these once at `e217858d`, after CI had passed. The first ran alone, and the rest together on separate cores.
+
+**Promises 1, 2, 3 and 5 held as the manual words them. Promise 4 was missed in both runs with Nebulas**, and only in pairs with one.
+
+| Run | Seed | Found |
+|---|---|---|
+| `user-hard-nats-get-no-lanes` | | Passed, with 77% of the paths where it needs 75% |
+| `lanelab chaos --real-clients`, all faults, striped; 15 Mbit/s, 8 ms, 120 s, 16 cores | 348459586 | **Failed.** Four UDP flows with Nebula still lost 16 to 22% after 3 s, beside a degraded or reordering path. The longest waits of UDP and TCP were 0.7 and 1.3 s between Laneways, and 1.6 and 2.2 s with Nebula. After a partition, TCP with Nebula waited 16 s, and 15 s in the control |
+| Recorder, this build; 90 s, 8 cores | 9776 | Passed: 34 faults, 584,156 packets, 458 transfers. One connection between NATs waited 3.5 s after its peer's restart |
+| Recorder, with Nebulas and da8302b; the same | 422862 | **Failed**, as below: 37 faults, 965,617 packets, 331 transfers |
+
+Seed 422862 had Nebula's backlog out of order at handshakes, TCP's waits of up to 24 s after outages, and these:
+
+- With a 1.10.3 in a NAT, beside lossy, flapping or dead paths, UDP stalled for up to **8.6 s** and TCP for **16.5 s**. That fits [the open bug](bugs/nebula-in-a-nat-has-one-path.md), but is not traced. Its UDP also stalled for 5.8 s after a Laneway's pause of 18 s, with four or five paths dead.
+- **Two transfers to that host never ended**, which none of the ten runs above had. They met that pause, and then the Nebula's swap for da8302b. The pair had a tunnel for the run's last 30 s, and its other transfers resumed. TCP's own timeout is likely, but not shown.
+- After a 1.9.5's restart, its UDP to a Laneway in a NAT stalled for 4.6 s, and TCP for 12.8 s. The Laneway's handshake was answered in 0.7 s, but Nebula held its packets for its own, which took 3.9 s beside flapping paths.
+
+The review found no defect. The change can only shorten the four tests after a recv_error, to 0.66 s in all, and such an error still ends no tunnel by itself.
+By reading, the new tunnel is up before TCP's second SYN only if the real round trip is under about 170 ms, which the constant's comment leaves out.
+These runs have no crowd to slow a handshake, so they do not show that the fix works. The seeds were not run at `9ae20f14` for comparison.
+
 ## Not checked
 
 Speed, 2 million packets a second, crowds, several authorities at once, a lighthouse's full disk, and runs of over 150 s. Refused tokens, forged policies and a new CA rest on their own tests.
