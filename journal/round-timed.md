@@ -361,3 +361,13 @@ flows1000 64812|new gbit=52.2 cpu=3.53|multiport gbit=28.8 cpu=1.92
 rpc-idle 64812|new p50us=551 p99us=1309|multiport p50us=579 p99us=1184
 gateway-flows 64812|new core=97.2 udp=12500 tcp=4770|multiport core=94.3 udp=12500 tcp=5659
 ```
+
+## Ten minutes
+
+Three cases ran once with `--seconds 600`, side by side on 10 vCPUs each, from a plain build of 3f0685a1. No transfer was starved.
+
+| Case | Seed | % of capacity | Moves |
+|---|---|---|---|
+| `loss40` | 427128266 | 101 | 38, all of one lane |
+| `shallow` | 459779035 | 99 | 3 |
+| `wan80` | 973986994 | 102 | 6 |
