@@ -42,7 +42,7 @@ func TestTuningOneJobOnManyLanes(t *testing.T) {
 	defer startLoad(t, receiver.v4(), server.At(server.Addr), pull, traffic.UDPOptions{}).finish()
 
 	wantOutput(t, sender.awaitVerdict(receiver, "one_connection", "^Sending").Fix, `set lanes\.stripe: true on this host`)
-	check(t, errors.Join(sender.Configure(settingsOf(t, steps[0])), sender.Reload()))
+	check(t, errors.Join(sender.Configure(settingsOf(t, steps[0])), sender.shell(steps[1])))
 	sender.awaitStripe(4)
 	receiver.awaitStripe(4)
 }

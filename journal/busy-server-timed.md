@@ -46,7 +46,7 @@ Real daemons that pull files gained nothing from it, on `net/clients=30,paths=32
 | The busy VM | 1.15, 1.00, 1.00 | 0.88, 1.06, 0.99 | 1.11, 1.05, 1.06 |
 | An earlier series there | 0.91, 0.96 | | 1.02, 1.03 |
 
-So it stays in `experiments/crowd-streams/schedulers-without-rest.patch`. Long transfers with real daemons are the trial that it lacks.
+So it stays in `experiments/crowd-streams/schedulers-without-rest.patch`. Long transfers with real daemons are the trial that it lacks. [A later entry](star.md) fills those paths another way.
 **In this case today's code is slightly behind da8302b,** with 0.73 to 0.90 Gbit for each CPU-second against 0.92 to 1.00, and nearly twice the memory. That was not traced.
 
 ## Two tests made strict again

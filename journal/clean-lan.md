@@ -61,6 +61,8 @@ The change does not reach a round trip of over 11 ms, so `main-wan`'s gain is no
 
 ## What is left
 
+[A later entry](queued-chunks.md) found most of this cost.
+
 On `paths4`, before the change, streams added 55 ms of CPU to the 383 that a Gbit costs without: 32 in the kernel, 13 in our code, 5 in the runtime and 5 in the cipher.
 No function of ours has over 1.2. Half of the kernel's part is softirqs and their interrupts. An earlier profile had the sending of Acks at 6% of the receiver, and planning at 0.83 s of the sender.
 That sitting, on 6 cores, had 92 to 99% of da8302b's rate and 94 to 96% for each CPU-second. Its seed 666208919 starved a transfer for 1.7 s, which was not traced.

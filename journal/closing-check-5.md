@@ -106,7 +106,7 @@ That is the one later change to the daemon. A model that did not write it read i
 Seed 422862 had Nebula's backlog out of order at handshakes, TCP's waits of up to 24 s after outages, and these:
 
 - With a 1.10.3 in a NAT, beside lossy, flapping or dead paths, UDP stalled for up to **8.6 s** and TCP for **16.5 s**. That fits [the open bug](bugs/nebula-in-a-nat-has-one-path.md), but is not traced. Its UDP also stalled for 5.8 s after a Laneway's pause of 18 s, with four or five paths dead.
-- **Two transfers to that host never ended**, which none of the ten runs above had. They met that pause, and then the Nebula's swap for da8302b. The pair had a tunnel for the run's last 30 s, and its other transfers resumed. TCP's own timeout is likely, but not shown.
+- **Two transfers to that host never ended**, which none of the ten runs above had. They met that pause, and then the Nebula's swap for da8302b. The pair had a tunnel for the run's last 30 s, and its other transfers resumed. It has since been [traced to TCP's own timeout](bugs/slow-after-an-outage.md#a-pause-becomes-a-round-trip), of 51 and 56 s.
 - After a 1.9.5's restart, its UDP to a Laneway in a NAT stalled for 4.6 s, and TCP for 12.8 s. The Laneway's handshake was answered in 0.7 s, but Nebula held its packets for its own, which took 3.9 s beside flapping paths.
 
 The review found no defect. The change can only shorten the four tests after a recv_error, to 0.66 s in all, and such an error still ends no tunnel by itself.

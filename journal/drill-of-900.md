@@ -90,10 +90,72 @@ Does the drill hold with that fix? One machine's 480 hosts met too quickly to sh
 The fix did what it was for. At the four restarted Laneway servers on other machines, 6 first connections of 303 waited 2 s or more, against 90 of 358 before. The fifth server was on the starved machine, and its clients waited up to 24 s.
 Each pair of runs had fresh machines, so nothing here rules out that the sooner handshakes made a starved server worse.
 
+## The fifth question
+
+Do 900 hosts keep to 3 s when no machine is out of CPU? One machine holds 480, and 15 left too little slack to tell the daemon from the machine.
+So the default plan runs on 30 machines of 8 cores, with the first seed and a fresh one. Every run is reported, and those on 15 machines still stand.
+
+**Nearly.** The code was b54ec2ec, and the busiest machine had 11% to spare. Each run had one stall, and every other promise held.
+
+| Seed | Flows | The stall | Worst UDP silence on a dead path: Laneway, mixed pairs | With a site down for 5 s |
+|---|---|---|---|---|
+| 567440834 | 31,532 | 3.15 s | 0.44, 0.72 s | 7.6, 7.8 s |
+| 721173681 | 31,598 | 3.53 s | 0.59, 2.34 s | 7.2, 7.7 s |
+
+Both were a Laneway client's first connection to a Nebula server, over a path that was dead.
+
+**In the first, the tunnel moved 2.5 s after the SYN.** Its only round trips were from the crowd at the start, 36 s before, when the pair took 0.66 s to meet.
+An old estimate was already forgotten at the next test. But that test waited for an answer to the data by the old estimate, and each repeated SYN began the wait again.
+Now data on a tunnel with an old, long estimate is tested at once.
+
+The test for that showed a second fault. A path's last probes count as lost only once a later probe is answered, and the search sent later ones only to fresh ports.
+So a tunnel with two working ports in hand stayed put until it had found a third. Now a port that has answered is probed again after each batch but the first.
+
+| `TestSlowFirstContactWithNebulaIsForgotten` | Runs over 3 s |
+|---|---|
+| Before | 60 of 80 |
+| With the prompt test | 8 of 4,000 |
+| With the later probe too | 0 of 4,000 |
+
+At first that probe followed every batch. An overloaded Nebula server then saw up to 20 needless moves in 12 seeds, where it sees up to 10 now and did before.
+I also expected it to help with seven paths of eight dead. It did not: 181 runs of 200 missed either way.
+
+**In the second, the tunnel moved in 0.4 s**, and the first byte still came 3.1 s later. That is not traced. The path had died 0.08 s before, so all of that server's clients were searching, and its socket may have been full.
+
+## The sixth question
+
+Do 900 hosts hold with those two fixes, and with the later changes to a swamped hub? The stall needs a first contact as slow as only 900 hosts have made it, and 15 machines hide it among their own.
+So the two plans run once more on 30.
+
+**Yes.** At 7586610e both held every promise, with no change to the plans or the checker. [The manual](../docs/scale.md#figures) has their figures.
+These machines were of a newer kind, and the busiest still had only 7 and 13% to spare. With one stall in each run before, two clean runs do not show that the fixes were the cause. The simulation is the evidence for those.
+
+## Why daemons started slowly
+
+Thirty daemons started together on each of those 30 idle machines, with three builds in rotating order. Cells are the median and range of the machines' medians.
+
+| Build | Start, s | Kernel memory for each daemon, on another machine |
+|---|---|---|
+| b54ec2ec | 1.67 (1.25–2.63) | 25 MB |
+| The same, with `noqueue` set before the device is up | 0.23 (0.16–0.42) | 1 MB |
+| da8302b | 0.20 (0.15–0.36) | 1 MB |
+
+So the cause is [leaving the default qdisc alone](bugs/shaper-cannot-be-added.md). The kernel makes one for each of the 256 queues that a TUN device could have, and `pfifo_fast` takes three rings of 4,096 pointers.
+It clears them under the lock that all devices share. One daemon pays about 0.08 s on those VMs, and thirty wait for each other. On a Zen 5 VM, twenty took 0.13 s against 0.11.
+My other guess was the threads that a daemon now reserves, and a build without them was no quicker there.
+
+| Option | Why not |
+|---|---|
+| Set `noqueue` again | A start script's shaper then fails, which is a wrong answer, and a real host has one daemon |
+| Bring the device up with short rings, and lengthen them after | The kernel then resizes every qdisc |
+| Bring it up with a length of 0, so that the kernel falls back on a `noqueue` with no handle | That leans on an error path, logs a kernel warning, and does nothing under `fq_codel` |
+
+The last two were not built. The cost stays. The drill no longer asks netlink whether its daemons are up, as that takes the same lock, but three noisy runs showed no gain from it.
+
 ## What is left
 
-- Of seven runs of this release's code, one had no stall. Sixty hosts on 8 of these vCPUs leave too little slack to tell the daemon from the machine, so the fewest machines were too few. Try 30.
-- **Laneway starts more slowly than it did.** With 60 daemons starting together on a machine, ours took a median of 1.9 s, da8302b's 0.6 and Nebula's 0.3. On the starved machine ours took 15 to 24 s, and Nebula's 2 to 5. Twenty that started on one quiet machine showed no clear difference. It is not traced.
+- Sixty hosts on 8 of these vCPUs leave too little slack: of seven such runs, one had no stall.
+- The second stall on 30 machines is not traced. The drill does not record what a Nebula's socket drops, which would tell.
 - Only UDP is translated inward, so the drill's hosts now get no ICMP errors.
 
 ## Earlier runs

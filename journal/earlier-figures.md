@@ -1,6 +1,6 @@
 # Figures of earlier builds
 
-This was the manual's page on performance. It mixed six builds and several machines, and most of it predates the lanes' windows, so [one sitting](round-timed.md) replaced it.
+This was the manual's page on performance. It mixed six builds and several machines, and most of it predates the lanes' windows, so [one sitting](first-windows-timed.md) replaced it.
 It is kept for the cases that were not measured again: farms, nights, drawn networks, BBR, IPv6 and plain builds.
 
 ## Method

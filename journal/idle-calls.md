@@ -25,3 +25,22 @@ and loses the kernel's hint that the waker's core is about to be free.
 So it is level with Nebula on one machine, and **gained nothing on the other**, which was not traced. A call after more than 250 ms of silence is as slow as before.
 
 **Wrong guess.** The plan was to pin the worker to the core that woke it. `SO_INCOMING_CPU` read −1 on our unconnected sockets, and TUN has nothing like it.
+
+## Timed again, on more seeds
+
+[The 1.06](first-windows-timed.md) came from three seeds, whose ranges overlapped. These trials took 1 s each, in turn.
+
+| Median µs | A quiet 32-vCPU EPYC, 15 seeds | 4 cores of a busy Zen 5, 12 seeds |
+|---|---|---|
+| No tunnel | 231 (212–259) | |
+| Nebula 1.11.1 | 640 (554–787) | 592 (446–1,862) |
+| **Laneway** | 644 (593–1,180) | 574 (377–1,265) |
+| Waiting in the poller | 656 (599–853) | |
+| Locked to its thread | 610 (547–703) | 566 (439–792) |
+| Polling for 200 µs before it sleeps | 618 (552–888) | |
+
+So the ratio is 1.01 and 0.97: level, within a noise of several percent, with no change to the wait.
+
+A trace of system calls on the Zen 5 showed about 30 to 40 µs for each of the four hops, from the end of the wait to the send or write, and 30 to 50 µs before it to wake a halted vCPU. Two thirds of the daemon's samples were in system calls.
+
+**The lock was not kept.** It gained 5% on one machine and 1% on the other, both within the ranges. It adds a hand-over between threads to each wake from the poller, and that cost to light traffic was not measured.

@@ -1,5 +1,7 @@
 # What 10,000 light peers cost a hub
 
+[Later figures](hub-targets.md) replace these.
+
 ## The problem
 
 `lanelab crowd` with 10,000 peers at 056a777, three runs each. The targets are for two cores.
@@ -48,7 +50,7 @@
 | | `BenchmarkAnswerLane`, µs | 60, 88, 96 | 135, 103, 133 | |
 | The timers' heap | `BenchmarkFireAndSet`, ns with 30,000 | 328, 262, 255 | 377, 355, 428 | Kept, though 0.1 µs is next to nothing beside a ping's 90 |
 | Trims | MB after 100 s of pings from 5,000 peers, with both hubs running at once | 175, 170, 172 | 211, 205, 201 | Kept. The heap takes a minute to grow back |
-| Streamed upgrade | The pause above | | | Reverted, to `experiments/light-peers`. On two cores there is little to overlap. More cores were not tried |
+| Streamed upgrade | The pause above | | | Reverted, and [later adopted](hub-upgrade.md) with a cheaper encoding. On two cores there was little to overlap |
 
 In a profile of 600 that joined 6,000, the data path had 57%, the control goroutine 23%, the collector 9% and key exchange 4%. The pings leave a hub with 10,000 only one core for all that.
 

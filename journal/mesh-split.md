@@ -73,4 +73,5 @@ A test fails if no transcript shows some transition. A dial's state is assigned,
 - The machines that stay in `mesh` keep to their own state by convention only. `liveness` still takes `ConfirmedAt == now` as a signal, which `Successor.Resume` fakes.
 - A monitor's own moves do not pass through `Move`, which would tell it that it had been overruled. The linter keeps `SetPath` and `FailOver` inside `hostmap` and `nebula`.
 - Sharding by peer must deal with what spans peers: a relay entry and its other half, a relayed tunnel and its relay tunnel, `Table.PrimariesAt`, the lighthouses' tunnels, the probe budget, and the counts of silent dials and Nebulas.
-- `lanes`, `plane` and the labs still have retired words, and are exempt from that rule.
+- A timer's `Armed()` came back as a state of `dial`, with the wait for a busy peer, and is now `Booked`. No linter guards against that.
+  Only one digest changed with that commit, and it differs from run to run: `TestUpgradesAtRandomInAMixedFleet` with `-sim.v1`. Why is not traced.

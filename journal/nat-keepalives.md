@@ -42,3 +42,26 @@ The code is in `experiments/unfinished/nat-keepalives.patch`. A model that wrote
 - Only the periodic check starts keepalives, so none goes for about 5 s after a handshake or an upgrade.
 - Their timer outlives its tunnel by 1.5 s, and the redial depends on that.
 - `toPool` is not handed over, so after an upgrade a firewall could pass for an open host.
+
+## Looked at again: the spares stay, with half the punches
+
+The three sessions above the target are exactly the spare paths, and they are what keeps the promise. These are 200 simulated runs each of `TestIdlePathIntoANATIsLeftThoughTheLighthousesIsDeadToo`.
+
+| Spare paths | Sessions | Over 3 s |
+|---|---|---|
+| 0 | 2 | 200 |
+| 1 | 3 | 20 |
+| **3** | **5** | **0** |
+
+Keepalives were turned down again, by reading. Their first fault can be mended only by keeping spare paths too, for da8302b. And when a lighthouse stops, each idle host would search for it with some 40 sessions, where now it takes none.
+
+The spares were punched at every check, 5.5 s apart, though lanes trust a NAT to keep a session for 14 s. They now go at every second check.
+That took `relay-pings` from 1.33 to **0.83**, in three runs of each. A capture at the relay has the rest:
+
+| For the two hosts | Datagrams | Every | For each ping |
+|---|---|---|---|
+| Punches of spare paths | 6 | 11 s | 0.55 |
+| Updates to the lighthouse, which is the relay, and its answers | 4 | 10 s | 0.4 |
+| A new try at a direct path: queries, notices, tests and their reports | About 30 | It came once, near 60 s | |
+
+So the steady figure is 0.95, and none of it is caused by a ping. The case's 12 s do not include the last row. Over seconds 44 to 88, two runs gave 1.7 and 2.2.

@@ -112,7 +112,7 @@ Real daemons gained less. Here are three runs of each in turn, on 32 cores, befo
 | `relay60` with `lanes.open: always` | 81.4, 83.2, 83.3 | 85.6, 86.3, 87.9 |
 
 At 60 ms the start costs about three points. Connections that are opened in turn make no rush, so they begin on one path. HyStart then ends most slow starts at a window of about 56, and the paths take 4 s to fill.
-The rest of the miss is not traced. Acknowledgements add about 4% to what the relay sends. Not tried: sending fewer of them, and opening lanes when idle connections resume together.
+The rest of the miss was [traced later, and the target reached](relay-capacity.md).
 
 `user-hard-nats-get-no-lanes`, whose ceiling is 91% and which once gave 72, could be run only on a machine with a load of 24 to 109. In six runs of each it gave 39 to 45% before, and 35 to 45% after.
 All eight lanes carried data. Its direct control gave 82%. That the load explains the fall is not proved.
@@ -126,7 +126,7 @@ All eight lanes carried data. Its direct control gave 82%. That the load explain
 ## What is left
 
 - **A slower second hop can hold a long queue.** The relay's daemon keeps none, and the sender offers within 2% of what the hop carries. But behind a buffer of 500 ms, eight legs on two paths took each other for rivals, and kept 200 to 500 ms there. Direct lanes did the same, at 885ac1c.
-- **`relay-pings` is 1.3 to 1.7, down from 12.** A capture shows that a ping itself now costs none. The rest comes with no pings too: six punches every 5.5 s for the two hosts' standby paths, and their reports to the lighthouse.
+- **`relay-pings` is 0.8, down from 12.** A ping itself costs none. [The rest](nat-keepalives.md#looked-at-again-the-spares-stay-with-half-the-punches) is punches, and reports to the lighthouse.
   At 60 ms a reply comes too late to stand for a report, and a ping costs 2.4 in simulation.
 - **`lanelab chaos --duration 60s --path-mbit 20 --seed 428009477` failed twice** at 1a8fe5a9, on three cores that were nearly full. UDP between Laneways stalled for up to 7 s, and then 4.2.
   In the second run, one Laneway's packets to a Nebula were also out of order on the wire, 142 times from a second after the routes changed. Neither was traced. Those two hosts have no NAT, and pairs that need no relay stalled too.

@@ -27,7 +27,7 @@ The sixth is CUBIC on 11 policers (72). Over eight seeds, `1/policers` has 99 (7
 
 ## The two tests that 0aff830 loosened
 
-With their first limits they fail on these of seeds 1 to 30. They are still loose.
+With their first limits they fail on these of seeds 1 to 30. [A later entry](striping-policers.md) restores them.
 
 **One policer: pinned for 36% of the time on seed 3, and 3% on seed 24.** Seed 24 is below the loose limit too. `stripe.Policy` wrongly concludes that the lanes are apart:
 

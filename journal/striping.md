@@ -74,6 +74,8 @@ In 90 more of each it was two striped and five pinned, and the simulation has it
 
 ## What is left
 
+[A later entry](striping-policers.md) takes up the policers.
+
 - On 40 drawn networks the mean is 89%, with each counted as 100 at most. The worst, 44 to 50%, have over 20 policers. Nothing shows which lanes share those, so they are found by chance.
 - Lanes that share some of several policers are not reduced to one each. Two policers of unequal rates can pass for one, and so can eight for the first 5 s, if the transfers were still speeding up.
 - Calls beside a striped transfer take 15.5 ms at a round trip of 10, against 10.8 beside a pinned one, as no path is free.

@@ -428,3 +428,12 @@ A model that wrote none of them read each hunk of the tests and of `lab/chaos` t
 | `TestJoinedHostsAreRelayedByTheLighthouse` replaces `TestPolicyNamesARelay` | Yes, for the new default. It no longer names a relay in the rules, as the tests of `fleetcmd` still do |
 | `TestBBRFillsPathsOfUnequalLength` | Stricter: a median of 90% again |
 | `lab/chaos` | Yes. It knows lane frames, some hosts stripe, and it excuses nothing new |
+
+## Two tests restored
+
+The model that restored them wrote this, and no other has read the changes.
+
+| Test | Now |
+|---|---|
+| `TestTuningOneJobOnManyLanes` | It runs the manual's command again. That had called a daemon stuck after 3 s, though the key was in force. By reading, a reload then waits for the disk and the kernel's rtnl lock. The daemon now acknowledges the request, and the command waits 30 s more for one that has. `TestASlowReloadIsNotTakenForAFrozenDaemon` holds that. The overload itself was not repeated |
+| `TestTransferResumesInTimeAfterALongerOutage` | Its expected failure must show between Laneways again, and did on 20 seeds of 20. **The bug is not mended, and the timing changed:** the outage of 9.5 s is stretched until TCP's last retry is 2.6 s old, as a window puts that retry off |

@@ -18,7 +18,7 @@ Two lab runs on three cores gave 58 and 70%. In three readings of `ss -ti`, 11 o
 HyStart had ended 37 slow starts by delay and 13 by a train, and only 95 segments were resent. Such a connection grows by 5% a round trip for most of its file, while its lane's window is not the limit.
 
 The delay is probably ours: a new stream can wait behind another's turn of 64 kB, which is 5 ms at 100 Mbit/s, and the paths' queues stood at up to 8 ms. HyStart's threshold there is 5 ms.
-Serving a new stream first, as FQ-CoDel does, is the next thing to try.
+[A later entry](many-files.md) serves new streams first.
 
 An initial window of 32 on the route gave 54 and 70%, with 10 to 15% of the lab's packets overdue. That shows neither gain nor harm. It is `experiments/windows/initial-window.patch`.
 

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"net/url"
 	"strconv"
 	"syscall"
@@ -19,6 +21,8 @@ const (
 	DefaultTimeout = 3 * time.Second
 	// PingWait is how long a daemon spends on one Ping, handshake included.
 	PingWait = 5 * time.Second
+	// workWait is how much longer it may take over a request that it has acknowledged. A reload waits for the disk, and for the kernel's rtnl lock.
+	workWait = 30 * time.Second
 )
 
 // The reasons for getting no answer, for errors.Is.
@@ -74,7 +78,7 @@ func (c *Client) ClosePeer(ctx context.Context, peer string) (*Closed, error) {
 
 // Reload makes the daemon read its configuration again, as SIGHUP does.
 func (c *Client) Reload(ctx context.Context) (*Reload, error) {
-	return call[*Reload](ctx, c, http.MethodPost, "reload", nil, 0)
+	return call[*Reload](ctx, c, http.MethodPost, "reload", url.Values{"acknowledge": {"true"}}, 0)
 }
 
 // Doctor runs every health check, and returns the passed ones too.
@@ -104,8 +108,18 @@ func call[Reply any](ctx context.Context, c *Client, method, name string, args u
 
 func (c *Client) do(ctx context.Context, method, name string, args url.Values, extra time.Duration) ([]byte, error) {
 	limit := c.Timeout + extra
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	giveUp := func(after time.Duration) *time.Timer {
+		return time.AfterFunc(after, func() { cancel(c.frozen(after)) })
+	}
+	unread, unfinished := giveUp(limit), giveUp(limit+workWait)
+	defer unread.Stop()
+	defer unfinished.Stop()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		unread.Stop()
+		return nil
+	}})
 	req, err := http.NewRequestWithContext(ctx, method, "http://laneway/v1/"+name+"?"+args.Encode(), nil)
 	if err != nil {
 		return nil, err
@@ -129,17 +143,23 @@ func (c *Client) do(ctx context.Context, method, name string, args url.Values, e
 	return nil, &refusal
 }
 
+func (c *Client) frozen(after time.Duration) error {
+	return fmt.Errorf("%w at %s within %v: it is stopped, stuck or starved of CPU", ErrFrozen, c.socket, after)
+}
+
 func (c *Client) explain(err error, limit time.Duration) error {
+	if request, ok := errors.AsType[*url.Error](err); ok {
+		err = request.Err // the made-up URL would only mislead
+	}
 	switch {
+	case errors.Is(err, ErrFrozen):
+		return err
 	case errors.Is(err, syscall.ENOENT), errors.Is(err, syscall.ECONNREFUSED):
 		return fmt.Errorf("%w at %s", ErrNotRunning, c.socket)
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, syscall.EAGAIN): // EAGAIN is a full backlog
-		return fmt.Errorf("%w at %s within %v: it is stopped, stuck or starved of CPU", ErrFrozen, c.socket, limit)
+		return c.frozen(limit)
 	case errors.Is(err, syscall.EACCES):
 		return fmt.Errorf("%w: %s is open only to the daemon's user and root, so try sudo", syscall.EACCES, c.socket)
-	}
-	if request, ok := errors.AsType[*url.Error](err); ok {
-		err = request.Err // the made-up URL would only mislead
 	}
 	return fmt.Errorf("talking to %s: %w", c.socket, err)
 }

@@ -49,7 +49,7 @@ func Handler(b Backend) http.Handler {
 	mux.Handle("POST /v1/close", answer(func(r *http.Request) (*Closed, error) {
 		return b.ClosePeer(r.Context(), r.FormValue("peer"))
 	}))
-	mux.Handle("POST /v1/reload", answer(func(r *http.Request) (*Reload, error) { return b.Reload(r.Context()) }))
+	mux.Handle("POST /v1/reload", acknowledged(answer(func(r *http.Request) (*Reload, error) { return b.Reload(r.Context()) })))
 	mux.Handle("GET /v1/doctor", answer(func(r *http.Request) ([]Finding, error) { return b.Doctor(r.Context()) }))
 	mux.HandleFunc("POST /v1/profile", func(w http.ResponseWriter, r *http.Request) {
 		data, err := profile(r.Context(), r.FormValue("kind"), r.FormValue("duration"))
@@ -60,6 +60,16 @@ func Handler(b Backend) http.Handler {
 		_, _ = w.Write(data) // a client that has left needs no telling
 	})
 	return mux
+}
+
+// acknowledged tells a client that asks that its request has been read, so that it does not take slow work for a frozen daemon.
+func acknowledged(h http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("acknowledge") == "true" {
+			w.WriteHeader(http.StatusProcessing)
+		}
+		h.ServeHTTP(w, r)
+	}
 }
 
 func answer[Reply any](f func(*http.Request) (Reply, error)) http.HandlerFunc {

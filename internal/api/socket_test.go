@@ -1,8 +1,10 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -118,6 +120,31 @@ func TestClientTellsFrozenFromAbsent(t *testing.T) {
 	abandon(l)
 	if _, err := c.Status(t.Context()); !errors.Is(err, ErrNotRunning) {
 		t.Errorf("dead: %v", err)
+	}
+}
+
+type slowReloader struct {
+	Backend
+	takes time.Duration
+}
+
+func (s slowReloader) Reload(context.Context) (*Reload, error) {
+	time.Sleep(s.takes)
+	return &Reload{}, nil
+}
+
+func TestASlowReloadIsNotTakenForAFrozenDaemon(t *testing.T) {
+	l := listen(t, t.TempDir(), "a")
+	c := NewClient(l.Addr().String())
+	c.Timeout = 20 * time.Millisecond
+	if _, err := c.Reload(t.Context()); !errors.Is(err, ErrFrozen) || !strings.Contains(err.Error(), "within 20ms") {
+		t.Errorf("frozen: %v", err)
+	}
+	server := http.Server{Handler: Handler(slowReloader{takes: DefaultTimeout + time.Second/2}), ReadHeaderTimeout: time.Minute}
+	defer server.Close()
+	go func() { _ = server.Serve(l) }() // until it is closed
+	if _, err := NewClient(l.Addr().String()).Reload(t.Context()); err != nil {
+		t.Errorf("slow: %v", err)
 	}
 }
 

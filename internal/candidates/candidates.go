@@ -17,8 +17,9 @@ const (
 	MaxLearnt = 96
 	// minLearnt of them are kept for each pair, however many pairs there are.
 	minLearnt = 16
-	// MaxSearchPorts bounds those that a Hello names. A search has probed from them all by the time that it is overdue.
-	MaxSearchPorts = 16
+	// A Hello names EarlyPorts, which a search has probed from by the time that it is overdue. Behind a NAT that keeps ports it names
+	// MaxSearchPorts, which are those of all the wide rounds. The way back to each then misses one route of eight once in 200 times.
+	EarlyPorts, MaxSearchPorts = 16, 40
 	// A pair of addresses that does not answer is tried on PairTrials ports.
 	PairTrials = 4
 	// A peer is taken to be behind a NAT or firewall once more than maxPoolLost of our pool's ports in a row have had no answer.

@@ -24,8 +24,9 @@ type Pair struct {
 	learnt []learnt
 	// shown is the latest of theirs.
 	shown mono.Time
-	// standby has the routes that we keep open for the peer to learn.
-	standby []underlay.Path
+	// standby has the routes that we keep open for the peer to learn. They were last due a punch at refreshed.
+	standby   []underlay.Path
+	refreshed mono.Time
 	// The pool's routes are in an order that begins at the slot first. Each that is sent on holds a session in any NAT
 	// or firewall on the way, so draws go round the first reach of them, and reach further only when those will not do.
 	first, reach int

@@ -20,6 +20,9 @@ const (
 	leastPool = poolPerFlow*minFlows - 1
 	// SearchPaths are tried for a path that is only degraded. They miss the one good route of eight once in 120 times.
 	SearchPaths = 36
+	// plainSearch is about how many any unanswered search opens. Where the ration is larger, each of two rounds opens up to
+	// wideRound more. All then miss the one good route of eight, in one direction or the other, once in 500 times.
+	plainSearch, wideRound = 48, 176
 	// sessionLife is how long an unused session counts. Linux keeps an unanswered one for so long.
 	sessionLife = 30 * time.Second
 	noLimit     = 1 << 16
@@ -40,7 +43,7 @@ var Unlimited = Limit{sound: noLimit, most: noLimit}
 func (l Limit) Relaxed() Limit { return Limit{sound: noLimit, most: l.most} }
 
 // Token is for a peer that answers, and whose NAT keeps out our pool. More probes would only count against paths that it opens later.
-func (l Limit) Token() Limit { return Limit{sound: l.sound, most: min(l.most, MaxSearchPorts)} }
+func (l Limit) Token() Limit { return Limit{sound: l.sound, most: min(l.most, EarlyPorts)} }
 
 // forFlows returns how many paths so many transfers are worth.
 func forFlows(flows int) int { return pathsPerFlow * max(flows, minFlows) }
@@ -66,6 +69,15 @@ func (ps *Set) Brief(lanes int, overdue bool, now mono.Time) Limit {
 // Lasting returns the Limit of a search that goes on while the tunnel still works.
 func (ps *Set) Lasting(lanes int, now mono.Time) Limit {
 	return Limit{sound: noLimit, most: max(leastPool, ps.afford(max(2*lanes, SearchPaths)-1-ps.requests.named, now))}
+}
+
+// Widening returns how many paths to add to a late round of an unanswered search. Behind a NAT that changes ports, the peer
+// can answer only on a path that it has heard, so one must work in both directions.
+func (ps *Set) Widening(now mono.Time) int {
+	if ps.OwnNAT != wire.ChangesPorts {
+		return 0
+	}
+	return min(max(0, ps.room(now)-plainSearch), wideRound)
 }
 
 // spare returns the Limit on the paths that so many transfers choose among.

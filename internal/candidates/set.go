@@ -38,9 +38,9 @@ type Set struct {
 	// ListenPort and Offer are what the peer has declared.
 	ListenPort uint16
 	Offer      []wire.Address
-	// OwnOffer and SearchPorts are what we declare.
+	// OwnOffer and the first of searchPorts are what we declare.
 	OwnOffer    []wire.Address
-	SearchPorts []uint16
+	searchPorts []uint16
 	// Peer is what the peer has said of NATs, and OwnNAT what that shows of ours.
 	Peer     wire.Reflection
 	OwnNAT   wire.NAT
@@ -121,7 +121,15 @@ func (ps *Set) SetPrimary(primary underlay.Path) {
 	others := slices.DeleteFunc(ps.Pairs, func(other *Pair) bool { return other == pr || other == ps.Pairs[0] || primary.Relay != nil })
 	pr.Route, pr.Proved = primary, true
 	ps.Primary, ps.Pairs, ps.links = primary, slices.Insert(others, 0, pr), nil
-	ps.SearchPorts = pr.firstPorts(ps.host.Pool)
+	ps.searchPorts = pr.firstPorts(ps.host.Pool)
+}
+
+// SearchPorts returns those that our Hello names.
+func (ps *Set) SearchPorts() []uint16 {
+	if ps.OwnNAT == wire.KeepsPorts {
+		return ps.searchPorts
+	}
+	return ps.searchPorts[:min(EarlyPorts, len(ps.searchPorts))]
 }
 
 // Declare takes what the peer's Hello says.
@@ -340,13 +348,17 @@ func (ps *Set) Asked(p *path.Path, now mono.Time) {
 }
 
 // Answered notes that a route works.
-func (ps *Set) Answered(route underlay.Path) {
+func (ps *Set) Answered(route underlay.Path, now mono.Time) {
 	if pr := ps.PairOf(route); pr != nil {
 		if !pr.Proved {
 			pr.Proved, pr.Retry = true, path.Backoff{At: pr.Retry.At}
 		}
 		if pr.asked = 0; route.Port != 0 && !pr.hasLearnt(route) { // one that the peer has opened says nothing of the rest
 			pr.poolLost, pr.presumed = 0, false
+		}
+		// No probe can show a path whose other direction is dead, and the next search may need it.
+		if pr.presumed && !route.SameEnds(pr.Route) && !pr.hasLearnt(route) {
+			pr.learn(route, ps.learntLimit(), now)
 		}
 	}
 }
@@ -433,6 +445,20 @@ func (ps *Set) Cross(pairs []*Pair, n int, guess *path.RTT) (found []*path.Path)
 	return found
 }
 
+// Unopened returns up to n free paths from our pool to some of the peer's ports, for which our NAT holds no session.
+func (ps *Set) Unopened(ports []uint16, n int, guess *path.RTT) (found []*path.Path) {
+	for i := 0; i < len(ports)*len(ps.host.Pool) && len(found) < n; i++ {
+		route := ps.ToPort(ports[i%len(ports)])
+		if route.Port = i / len(ports); ps.host.Sessions.holds(route) {
+			continue
+		}
+		if p := ps.Get(ps.drawn(route), guess); !p.InUse {
+			found = append(found, p)
+		}
+	}
+	return found
+}
+
 // NextPoolRoute returns the next route from our pool to the peer's primary path. That is a new one while the limit allows.
 func (ps *Set) NextPoolRoute(limit Limit) underlay.Path {
 	pr := ps.Pairs[0]
@@ -447,8 +473,8 @@ func (ps *Set) ToPort(port uint16) underlay.Path {
 }
 
 // Standby returns the routes that are kept open in our NAT for the peer to send on, or to fall back on. If there are no spares yet, and
-// mayOpen allows, it draws n and has open tell the peer of each.
-func (ps *Set) Standby(n int, mayOpen func() bool, open func(underlay.Path)) []underlay.Path {
+// mayOpen allows, it draws n and has open tell the peer of each. Spares are left out while their sessions will outlast as long a wait again.
+func (ps *Set) Standby(n int, mayOpen func() bool, open func(underlay.Path), now mono.Time) (kept []underlay.Path) {
 	pr := ps.Pairs[0]
 	if pr.standby == nil && mayOpen() {
 		for place := 0; place < len(ps.host.Pool) && len(pr.standby) < n; place++ {
@@ -459,7 +485,9 @@ func (ps *Set) Standby(n int, mayOpen func() bool, open func(underlay.Path)) []u
 			}
 		}
 	}
-	kept := slices.Clone(pr.standby)
+	if pr.refreshed == 0 || now.Sub(pr.refreshed) >= TrustedLife/2 {
+		kept, pr.refreshed = slices.Clone(pr.standby), now
+	}
 	if in := ps.Inbound; ps.OwnNAT != wire.NoNAT && SamePair(in, ps.Primary) && !in.SameEnds(ps.Primary) && !slices.Contains(kept, in) {
 		kept = append(kept, in)
 	}
@@ -483,6 +511,6 @@ func (ps *Set) Succeed(old *Set, now mono.Time) {
 	ps.Reflect(old.Peer)
 	ps.Inherit(old.Save(), now)
 	if pr, was := ps.Pairs[0], old.Pairs[0]; ps.OwnNAT != wire.NoNAT || old.Closed() {
-		pr.first, pr.reach, ps.SearchPorts = was.first, was.reach, old.SearchPorts
+		pr.first, pr.reach, ps.searchPorts = was.first, was.reach, old.searchPorts
 	}
 }

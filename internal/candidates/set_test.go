@@ -87,7 +87,7 @@ func TestOnlyPermittedPathsAreKeptOpen(t *testing.T) {
 	ps := newSet()
 	open := underlay.Path{Port: 1, Addr: ps.Primary.Addr}
 	ps.Pairs[0].standby = []underlay.Path{{Port: 2, Addr: netip.MustParseAddrPort("192.0.2.66:4242")}, open}
-	if got := ps.Standby(2, nil, nil); len(got) != 1 || got[0] != open {
+	if got := ps.Standby(2, nil, nil, 1); len(got) != 1 || got[0] != open {
 		t.Errorf("%v are kept open, want only %v", got, open)
 	}
 }

@@ -129,11 +129,16 @@ func (w *Monitor) discountPause() {
 	}
 }
 
+// rttIsOld reports whether nothing has borne the round trip out for a long time. A queue that it had then must not slow a failover.
+func (w *Monitor) rttIsOld(now mono.Time) bool {
+	last := max(w.tests.last, w.proven)
+	return last != 0 && now.Sub(last) > memory
+}
+
 // ask sends a test on the path in use.
 func (w *Monitor) ask(v View, now mono.Time) {
 	t := &w.tests
-	if rtt := &w.current.RTT; now.Sub(t.last) > memory && t.last != 0 && t.standIns == 0 {
-		// A queue that was seen long ago must not slow a failover.
+	if rtt := &w.current.RTT; w.rttIsOld(now) {
 		*rtt = path.Guess(min(rtt.Min, path.InitialRTT))
 	}
 	if t.unanswered++; t.unanswered == 1 {
@@ -150,7 +155,8 @@ func (w *Monitor) ask(v View, now mono.Time) {
 // due returns when to look again for a reason to test, or now if there is one.
 func (w *Monitor) due(v View, now mono.Time) mono.Time {
 	t := &w.tests
-	if t.needed || !w.current.RTT.Known && v.Datagrams != t.covered { // before the data has built a queue
+	untimed := !w.current.RTT.Known || w.current.RTT.Smoothed > path.InitialRTT && w.rttIsOld(now)
+	if t.needed || untimed && v.Datagrams != t.covered { // before the data has built a queue
 		return now
 	}
 	if t.next == 0 { // data has just begun, and has had no time to be answered

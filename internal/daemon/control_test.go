@@ -226,3 +226,13 @@ func TestOneTunnelGetsOnlyItsShare(t *testing.T) {
 		t.Error("the flooding tunnel did not get its place back")
 	}
 }
+
+func TestProbesLeaveRoomForOtherMessages(t *testing.T) {
+	in := newInbox()
+	for range classes[classLive].limit {
+		in.post(plane.Event{Kind: plane.EventLaneControl, Tunnel: new(plane.Tunnel)})
+	}
+	if !in.post(plane.Event{Kind: plane.EventMessage, Tunnel: new(plane.Tunnel)}) {
+		t.Error("a message found no room")
+	}
+}

@@ -166,6 +166,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 				p.tables.Check(mono.Now())
 				p.edge.ports.DiscardPunches()
 				if trim.due(readRuntime("/gc/heap/allocs:bytes"), readRuntime("/gc/heap/live:bytes")) {
+					p.plane.ReleaseKeys()
 					go debug.FreeOSMemory() // which an upgrade must not wait for
 				}
 			case <-ctx.Done():

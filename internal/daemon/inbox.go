@@ -39,6 +39,9 @@ const (
 	// most events that one tunnel can. It admits a whole site behind one NAT, or a
 	// query for every host of a fleet, and leaves most of the queue to others.
 	sourceShare = 1024
+	// laneControlShare is how full reports and probes can make the live queue. They are soon repeated, and come
+	// fastest when this host is late. The rest is for what is not, such as a lighthouse's updates.
+	laneControlShare = 6144
 	// sourceBuckets is the number of counts that addresses, and tunnels, are hashed onto.
 	sourceBuckets = 256
 	// copyShare is the most copies of one handshake message that can wait. Those that come by other paths are
@@ -90,7 +93,8 @@ func (in *inbox) post(e plane.Event) bool {
 		in.release(e)
 		return true
 	}
-	if held <= sourceShare {
+	crowdsOut := e.Kind == plane.EventLaneControl && len(in.queues[c]) >= laneControlShare
+	if held <= sourceShare && !crowdsOut {
 		select {
 		case in.queues[c] <- e:
 			return true

@@ -31,7 +31,9 @@ const (
 	// probation is how long a successor moves packets before it lets the old process go.
 	probation = 200 * time.Millisecond
 	// These are about what a successor allocates during the pause, in bytes.
-	flowMemory, peerMemory = 400, 20 << 10
+	flowMemory, peerMemory = 400, 22 << 10
+	// savedMemory is what the old process does, for each peer.
+	savedMemory = 6 << 10
 )
 
 var errHandingOver = errors.New("handing over")
@@ -118,6 +120,7 @@ func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answe
 	next := &succession{current: current, answer: answer}
 	if err == nil {
 		setup.Conntrack = p.firewall.Save(mono.Now())
+		warmHeap(len(setup.Certs) * savedMemory)
 		d.log.Info("Upgrading", "program", program)
 		next.Successor, err = upgrade.Start(ctx, []string{program, "-config", d.ConfigPath, "-" + HandoverFlag}, setup)
 	}
@@ -127,6 +130,7 @@ func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answe
 		return nil
 	}
 	next.dns = p.dns.SaveSocket()
+	holdCollector()
 	return next
 }
 
@@ -141,19 +145,19 @@ func (d *process) carryOn(answer chan<- upgraded, why error) {
 
 // handOver gives the state of parts that have stopped to the successor. If that fails, it returns new parts to carry on with.
 func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
-	defer holdCollector()()
+	defer releaseCollector()
 	stopped.plane.Flush(mono.Now())
 	changed := make(chan []handover.Conn)
 	go func() { changed <- stopped.firewall.SaveChanges(mono.Now()) }()
 	state := stopped.mesh.Save(mono.Now())
 	served := stopped.dns.Save(mono.Now())
 	state.Conntrack, state.Served = <-changed, served
-	peers := len(state.Peers)
+	peers := state.NumPeers()
 	state.SendSockets, state.DNS = d.edge.ports.BusySendSockets(), next.dns
 	if err := next.Transfer(state); err != nil {
 		defer d.carryOn(next.answer, err)
 		state.Conntrack, state.Served = stopped.firewall.Save(mono.Now()), served
-		p, err := d.rebuild(next.current, state)
+		p, err := d.rebuild(next.current, state.Whole())
 		if err != nil { // the state itself may be what the successor refused
 			p, err = d.rebuild(next.current, &handover.State{Conntrack: state.Conntrack, Served: served, DNS: state.DNS})
 		}
@@ -196,7 +200,7 @@ func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce)
 	p.firewall.Inherit(old.Conntrack, mono.Now())
 	room := len(old.Conntrack)*flowMemory + len(old.Certs)*peerMemory
 	old.Setup = handover.Setup{} // which frees it
-	defer holdCollector()()
+	holdCollector()
 	warmHeap(room)
 	paused := mono.Now()
 	install := func(state *handover.State, peers iter.Seq[*handover.Peer]) error {
@@ -207,6 +211,7 @@ func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce)
 		return nil, err
 	}
 	return func(running context.Context) {
+		defer releaseCollector() // not before, as a collection would take the cores from the packets that have waited
 		d.log.Info("Took over", "pause", mono.Now().Sub(paused).Round(100*time.Microsecond))
 		select {
 		case <-time.After(probation):
@@ -221,11 +226,10 @@ func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce)
 	}, nil
 }
 
-// holdCollector keeps garbage collection out of the pause, until release is called.
-func holdCollector() (release func()) {
-	debug.SetGCPercent(-1)
-	return func() { debug.SetGCPercent(gcPercent) }
-}
+// holdCollector keeps garbage collection out of the pause. It waits for any that is under way, so it must come before that.
+func holdCollector() { debug.SetGCPercent(-1) }
+
+func releaseCollector() { debug.SetGCPercent(gcPercent) }
 
 // warmHeap leaves so many bytes of the heap free, with their page faults already taken.
 func warmHeap(bytes int) {

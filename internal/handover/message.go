@@ -39,6 +39,9 @@ type Message struct {
 	ReadsPacked, Packed bool
 	// ReadsMore says that the sender can read a State in several messages. Each but the last has More, and each but the first only Peers.
 	ReadsMore, More bool
+	// ReadsTagged says that the sender can read a State whose Peers are in Tagged.
+	ReadsTagged bool
+	Tagged      *TaggedPeers
 }
 
 // peersPerMessage lets a successor install some peers while the next are encoded and decoded.
@@ -53,8 +56,10 @@ type Stream struct {
 	writer *bufio.Writer
 	in     *gob.Decoder
 	out    *gob.Encoder
-	// readsMore is what the other end last said.
-	readsMore bool
+	// These are what the other end last said.
+	readsMore, readsTagged bool
+	// room is for the Data of each TaggedPeers in turn.
+	room []byte
 }
 
 // NewStream returns a Stream over a connection.
@@ -66,24 +71,17 @@ func NewStream(conn io.ReadWriter) *Stream {
 
 // Send writes a message.
 func (s *Stream) Send(m Message) error {
-	for m.State != nil && s.readsMore && len(m.State.Peers) > peersPerMessage {
-		first := *m.State
-		first.Peers, m.State = first.Peers[:peersPerMessage], &State{Peers: first.Peers[peersPerMessage:]}
-		if err := s.send(Message{Step: m.Step, State: &first, More: true}); err != nil {
-			return err
-		}
-	}
-	return s.send(m)
-}
-
-func (s *Stream) send(m Message) error {
-	m.Version, m.ReadsPacked, m.ReadsMore, m.Packed = Version, true, true, m.State != nil
+	m.Version, m.ReadsPacked, m.ReadsMore, m.ReadsTagged, m.Packed = Version, true, true, true, m.State != nil
 	var lists []list
 	if m.Packed {
 		lists = slices.Collect(m.State.eachList)
 	}
 	for _, l := range lists {
 		l.detach()
+	}
+	if m.State != nil && s.readsTagged {
+		m.State, m.Tagged = new(*m.State), tagPeers(m.State.Peers, s.room)
+		m.State.Peers, s.room = nil, m.Tagged.Data
 	}
 	err := s.out.Encode(m)
 	for _, l := range lists {
@@ -115,7 +113,15 @@ func (s *Stream) Expect(step Step) (Message, error) {
 	case m.Step != step || step == StepSetup && m.Setup == nil || step == StepState && m.State == nil:
 		return m, fmt.Errorf("step %d of the handover is missing or incomplete", step)
 	}
-	if s.readsMore = m.ReadsMore; m.Packed && m.State != nil {
+	s.readsMore, s.readsTagged = m.ReadsMore, m.ReadsTagged
+	if m.State != nil && m.Tagged != nil {
+		peers, err := m.Tagged.read()
+		if err != nil {
+			return m, err
+		}
+		m.State.Peers, m.Tagged = peers, nil
+	}
+	if m.Packed && m.State != nil {
 		for l := range m.State.eachList {
 			if err := l.read(s.reader); err != nil {
 				return m, fmt.Errorf("the flows of the handover are incomplete: %w", err)

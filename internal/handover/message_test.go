@@ -86,9 +86,10 @@ func TestTheReleasedFormatIsRead(t *testing.T) {
 }
 
 // packed returns a message with every field of its State set, and its bytes.
-func packed(t testing.TB) (Message, []byte) {
+func packed(t testing.TB, tagged bool) (Message, []byte) {
 	var b bytes.Buffer
-	m, s := Message{Version: Version, Step: StepState, ReadsPacked: true, ReadsMore: true, Packed: true}, NewStream(&b)
+	m, s := Message{Version: Version, Step: StepState, ReadsPacked: true, ReadsMore: true, ReadsTagged: true, Packed: true}, NewStream(&b)
+	s.readsTagged = tagged
 	fill(reflect.ValueOf(&m.State).Elem(), "State")
 	if err := s.Send(m); err != nil {
 		t.Fatal(err)
@@ -96,8 +97,11 @@ func packed(t testing.TB) (Message, []byte) {
 	return m, b.Bytes()
 }
 
-func TestPackedFlowsKeepEveryField(t *testing.T) {
-	want, data := packed(t)
+func TestPackedFlowsKeepEveryField(t *testing.T) { keepsEveryField(t, false) }
+func TestTaggedPeersKeepEveryField(t *testing.T) { keepsEveryField(t, true) }
+
+func keepsEveryField(t *testing.T, tagged bool) {
+	want, data := packed(t, tagged)
 	got, err := NewStream(bytes.NewBuffer(data)).Expect(StepState)
 	if diff := cmp.Diff(want, got, cmpopts.EquateComparable(netip.Addr{}, netip.AddrPort{}, netip.Prefix{})); err != nil || diff != "" || len(want.State.Conntrack) == 0 {
 		t.Errorf("%v\n%s", err, diff)
@@ -121,8 +125,10 @@ func TestALaterFormatNeedsARestart(t *testing.T) {
 func FuzzExpect(f *testing.F) {
 	data, _ := os.ReadFile(released)
 	f.Add(data, uint8(StepState))
-	_, data = packed(f)
-	f.Add(data, uint8(StepState))
+	for _, tagged := range []bool{false, true} {
+		_, data = packed(f, tagged)
+		f.Add(data, uint8(StepState))
+	}
 	f.Fuzz(func(t *testing.T, data []byte, step uint8) {
 		m, err := NewStream(bytes.NewBuffer(data)).Expect(Step(step))
 		if err == nil && (m.Step != Step(step) || m.Step == StepState && m.State == nil || m.Step == StepSetup && m.Setup == nil) {

@@ -20,7 +20,9 @@ func TestManyPeersComeInSeveralMessagesOnlyToAReaderOfSuch(t *testing.T) {
 		var line bytes.Buffer
 		s := NewStream(&line)
 		s.readsMore = c.readsMore
-		sendErr := s.Send(Message{Step: StepState, State: state})
+		saving := NewSaving(&State{Conntrack: state.Conntrack}, peers, func(i int) Peer { return state.Peers[i] })
+		sendErr := s.SendState(saving)
+		state = saving.Whole()
 		line.Truncate(line.Len() - c.lacks)
 		m, err := s.Expect(StepState)
 		if err := errors.Join(sendErr, err); err != nil || len(m.State.Peers) != c.first || len(m.State.Conntrack) != 5 {

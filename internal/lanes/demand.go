@@ -119,7 +119,7 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 	k.agreeFrames()
 	want, next := k.want(now)
 	hello := wire.Hello{
-		Want: uint8(want), Lanes: uint8(limit), Port: k.host.Ports[0], Version: k.host.Version, SearchPorts: k.paths.SearchPorts,
+		Want: uint8(want), Lanes: uint8(limit), Port: k.host.Ports[0], Version: k.host.Version, SearchPorts: k.paths.SearchPorts(),
 		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.OwnOffer, MaySkip: true,
 		Streams: k.host.Streams, Frames: !k.host.NoLaneFrames, Reflection: k.paths.Reflection(),
 	}
@@ -183,7 +183,8 @@ func (k *driver) publish(now mono.Time) {
 		delay, light := &l.path.Delay, &k.demand.light[i]
 		*light = k.demand.spread && (l.load.Bulk == 0 || 2*free < len(k.lanes)-1) && (*light || k.lanes[0].isFull(now) || delay.Base() < base.Base()+farMargin)
 		view[i] = place.Lane{
-			Usable: mayUse && k.ready(l) && !l.lapsed, Full: l.isFull(now), Light: *light, Unproved: !k.prover.proved(l, now), Penalty: l.penalty,
+			Usable: mayUse && k.ready(l) && !l.lapsed, Full: l.isFull(now), Light: *light, Penalty: l.penalty,
+			Unproved: !l.path.Proved(now), WorthTheRisk: k.prover.worthTheRisk(l, now),
 			Slow: base.Known && delay.Smoothed > base.Smoothed+2*(base.Variation+path.Resolution), Crowded: k.share.crowded(),
 		}
 		if l.mayHaveFailed(now) {

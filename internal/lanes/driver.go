@@ -113,10 +113,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 	k.keepRecord(now)
 	expiry, streamEnd := k.manager.Expire(now), k.senderWatch.watchStream(now)
 	next := min(expiry, k.senderWatch.showAddress(now), k.endPings(now), k.negotiate(now), k.keepalives.keepLanesAlive(now), k.failover.manage(now))
-	if k.scheduler == nil || k.greeting.own.Want == 0 || k.delay.maySurvey(3*k.timeout(), now) {
-		next = min(next, k.survey.optimise(now))
-	}
-	next = min(next, k.summary.summarise(now))
+	next = min(next, k.survey.optimise(now), k.summary.summarise(now))
 	k.publish(now)
 	next, k.idleDue = min(next, k.nextTick, k.echoes.deadline()), 0
 	if moving && k.nextTick == mono.Never && len(k.lanes) == 1 && !k.relayed() && k.manager.Phase() == path.Idle && k.pairs.onCheapestPair() {

@@ -78,7 +78,16 @@ func (en *env) reviewDelay(now mono.Time) {
 		en.delay.stepSampled = now
 	}
 	capRate, debt := en.tunnel.CapDebt(now)
-	en.delay.review(strain{en.share.delay(), en.host.lag.delay(now), capRate, debt, en.manager.Held}, now)
+	en.delay.review(strain{en.share.delay(), en.lag(now), capRate, debt, en.manager.Held}, now)
+}
+
+// lag returns how late the tunnel's messages may be read. A late relay holds up all that it forwards.
+func (en *env) lag(now mono.Time) time.Duration {
+	lag := en.host.lag.delay(now)
+	if hop := en.hop(); hop != nil {
+		lag = max(lag, hop.delay.lag)
+	}
+	return lag
 }
 
 // stir starts the ticks when data begins to move.

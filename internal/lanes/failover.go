@@ -21,8 +21,8 @@ type failover struct {
 	puncher     *puncher
 	senderWatch *senderWatch
 
-	// reset is when HeardReset last counted.
-	reset mono.Time
+	// reset is when HeardReset last counted, and resumes when the pause that followed ends.
+	reset, resumes mono.Time
 	// inUse is the room for path.View.Lanes.
 	inUse []*path.Path
 }
@@ -59,7 +59,7 @@ func (f *failover) check(l *lane, now mono.Time) {
 		p.SuspectLoss(l.loss())
 	}
 	long := p.LosingLong() || l.dropped && now.Sub(p.Validated) > path.MaxAckDelay+f.delay.allowed() && now.Sub(p.LongSent) > path.RetestInterval
-	if awaited := l.load.Awaited && !f.prover.proved(l, now); awaited && p.Stable(now) {
+	if awaited := l.load.Awaited && !p.Proved(now); awaited && p.Stable(now) {
 		f.prover.proveSlowly(l, now)
 	} else {
 		l.proofProbes, long = 0, long || awaited && !p.Wide(now)
@@ -89,7 +89,7 @@ func (f *failover) manage(now mono.Time) mono.Time {
 		return mono.Never
 	}
 	if f.awaitsNewTunnel(now) {
-		return f.reset.Add(resetPause)
+		return f.resumes
 	}
 	next, searching := mono.Never, f.manager.Tried() != nil
 	f.mtuSearch.sizeMTU(now)
@@ -117,6 +117,9 @@ func (f *failover) view(now mono.Time) path.View {
 		DeadPaths: f.host.deadPaths.recent(now), Timeout: f.timeout(), Overloaded: f.delay.overloaded() && f.lanes[0].isFull(now),
 		Size: f.mtu.size(), Passed: f.mtu.passed, Spoke: f.tunnel.Activity().DataSpoke,
 	}
+	if f.delay.swamped(now) {
+		v.Breadth = path.Sparing
+	}
 	// Lanes that no flow waits for are not probed for until they are open, so the peer's queue of handshakes paces the probes too.
 	if now.Sub(f.demand.lastHeavy) > slowInterval {
 		v.Wanted = min(v.Wanted, len(f.lanes)-1)
@@ -140,7 +143,10 @@ func (f *failover) Draw(n int, need path.Need, now mono.Time) (paths []*path.Pat
 	switch need {
 	case path.Replace, path.Explore:
 		seekers, n = f.puncher.seekersPaths(n, now)
-		n += len(pairs) - 1 + f.puncher.waysIn()
+		// Our pool is too small for them all. Its part leads to the listen port, which may be all that the peer's firewall admits.
+		wider := f.puncher.widening(now)
+		seekers = append(seekers, f.paths.Unopened(f.greeting.peer.SearchPorts, wider-wider/4, guess)...)
+		n += len(pairs) - 1 + f.puncher.waysIn() + wider/4
 		f.paths.ByBackups = f.paths.ByBackups || f.pairs.costLimit(now) == candidates.AnyCost
 	case path.Open:
 		paths = f.formerPaths(n - 1)
@@ -250,6 +256,7 @@ func (f *failover) leave(l *lane, to *path.Path, since, now mono.Time) {
 	// the oldest is stallDrain overdue, and in any case for longer the more its delay has varied.
 	l.AwaitUntil(l.unacked.oldest(l.settled, now).Add(min(from.RTT.Min, path.InitialRTT) + stallDrain))
 	f.migrate(l, to, string(fault), min(4*from.RTT.Variation, path.MaxAckDelay), now)
+	f.host.faultyPaths.found(now)
 	if fault != path.Silent {
 		f.host.stats.Searches++
 	}

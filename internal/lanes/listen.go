@@ -55,7 +55,7 @@ func (m *Manager) Standby(t *plane.Tunnel, n int, now mono.Time) []plane.Path {
 	}
 	return k.paths.Standby(n,
 		func() bool { return k.host.Budget.Spend(path.Handshake, n, 0, now) },
-		func(route plane.Path) { k.puncher.punch([]plane.Path{route}, now) })
+		func(route plane.Path) { k.puncher.punch([]plane.Path{route}, now) }, now)
 }
 
 // listen sends a probe that is awaited as data is. Its answer comes by the peer's path, so a search follows if that is dead.

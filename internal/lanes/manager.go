@@ -99,10 +99,11 @@ type Options struct {
 
 // host is what all of a Manager's links share.
 type host struct {
-	sites     schedule.Sites
-	load      hostLoad
-	lag       hostLag
-	deadPaths deadPaths
+	sites schedule.Sites
+	load  hostLoad
+	lag   hostLag
+	// faultyPaths counts lossy and narrow ones too.
+	deadPaths, faultyPaths deadPaths
 	Options
 	candidates.Host
 	stats Stats
@@ -157,6 +158,9 @@ func (m *Manager) Add(t, last *plane.Tunnel, name string, waited time.Duration, 
 		k.succeed(old, now)
 	}
 	k.manager.Waited(waited, now)
+	if waited > 0 { // until its first report says how late it is
+		k.delay.heard(min(waited, wire.MaxReportDelay), &k.greeting.peer, now)
+	}
 	k.opener.deferred = now.Add(waited)
 	k.probe(k.base(), wire.Probe{}, 0, now) // which times the round trip
 	k.stir(now)

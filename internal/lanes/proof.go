@@ -11,10 +11,10 @@ type prover struct {
 	*env
 }
 
-// proved reports whether a slow flow may move to a lane. Flows that crowd the base until it drops their packets have little to lose.
+// worthTheRisk reports whether a slow transfer may take a lane that is not proved. Those that crowd the base until it drops their packets have little to lose.
 // But if the host's other tunnels are what fills it, they fill the lane's path too.
-func (pv *prover) proved(l *lane, now mono.Time) bool {
-	return l.path.Proved(now) || l.number != 0 && pv.lanes[0].loss() > path.FairLoss && !pv.share.crowded() && l.path.Wide(now) && l.path.Stable(now)
+func (pv *prover) worthTheRisk(l *lane, now mono.Time) bool {
+	return l.number != 0 && pv.lanes[0].loss() > path.FairLoss && !pv.share.crowded() && l.path.Wide(now) && l.path.Stable(now)
 }
 
 // prove sends what a path must answer to be Proved, unless the last try has yet to be judged.

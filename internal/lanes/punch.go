@@ -134,6 +134,14 @@ func (pu *puncher) waysIn() int {
 	return 2 * batchLanes
 }
 
+// widening returns how many more paths each of the last two wide rounds of such a search opens, where our NAT has room.
+func (pu *puncher) widening(now mono.Time) int {
+	if !pu.manager.Unanswered() || !pu.manager.Failover().Widest() {
+		return 0
+	}
+	return pu.paths.Widening(now)
+}
+
 // seekersPaths returns, for a round of n, the paths that the peer's own search has opened in its NAT or firewall, if that keeps ports,
 // and how many others the round is to have. A request would name them, but needs a path that works. A peer that is not searching has
 // opened none, and may be paused. So without a sign that it is, only a few are tried, and only if it is behind a NAT.

@@ -9,11 +9,11 @@ import (
 // as a flow of its own. So the drivers of the two hops spread its lanes, and fail them over. See journal/relay-lanes.md.
 
 // hop returns the driver of the tunnel that carries a relayed one's frames, or nil.
-func (ms *mtuSearch) hop() *driver {
-	if !ms.relayed() {
+func (en *env) hop() *driver {
+	if !en.relayed() {
 		return nil
 	}
-	return ms.host.drivers[plane.HopOf(ms.paths.Primary)]
+	return en.host.drivers[plane.HopOf(en.paths.Primary)]
 }
 
 // singleChannel reports whether the tunnel is relayed by a host, or to one, that would put all its lanes on one path.

@@ -107,7 +107,7 @@ func (r *reporter) heardReport(msg *wire.Report, arrived, now mono.Time) {
 			r.manager.Held = now
 		}
 		r.inbound.Bound(probe.Path.RTT.Latest, now)
-		r.paths.Answered(probe.Path.Route)
+		r.paths.Answered(probe.Path.Route, now)
 		r.mtu.answered(&probe)
 		for _, l := range r.lanes {
 			l.judgeClasses(&probe, now)

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"laneway/internal/mono"
@@ -19,6 +20,8 @@ const (
 	delayLife = 3 * slowInterval
 	// Probe trains are trainDelays times the delay apart, which holds those of all a host's peers to about 30 a second.
 	trainDelays = 25
+	// They are hopefulDelays apart for the tunnels that an empty path would help.
+	hopefulDelays = 5
 	// Where a crowd fills every path, moves gain little, and each costs a proof.
 	surveyDelays = 4 * trainDelays
 )
@@ -36,10 +39,13 @@ type reportDelay struct {
 	longestEnd mono.Time
 	// lag is the part that is due to lateness, which the answers to probes suffer too.
 	lag time.Duration
+	// swampedAt is when that was last as long as a report can say.
+	swampedAt mono.Time
 	// stepSampled is when the hostLag was last told of a late step.
 	stepSampled mono.Time
-	// surveyed is when the scheduler's last spell began.
+	// surveyed is when the scheduler's last spell began, and rest how many delays there are from then to the next.
 	surveyed mono.Time
+	rest     int
 	// overrun is the rate of the cap that was overrun, or 0. Fewer reports end the debt, so this lasts until the rate changes.
 	overrun float64
 }
@@ -72,6 +78,9 @@ func (d *reportDelay) review(s strain, now mono.Time) {
 	if d.lag = s.lag; now.Sub(s.peerHeld) < idleClose {
 		d.lag = max(s.lag, d.peer)
 	}
+	if d.lag >= wire.MaxReportDelay {
+		d.swampedAt = now
+	}
 	if agreed := d.agreed(); agreed >= d.longest || now >= d.longestEnd {
 		d.longest, d.longestEnd = agreed, now.Add(slowInterval)
 	}
@@ -91,10 +100,19 @@ func (d *reportDelay) needed() time.Duration { return max(d.own, d.peer) }
 // overloaded reports whether lanes should be opened by the number of transfers.
 func (d *reportDelay) overloaded() bool { return d.needed() > 0 }
 
-// maySurvey reports whether the scheduler may run. With a delay it has one spell of some length in each surveyDelays.
-func (d *reportDelay) maySurvey(spell time.Duration, now mono.Time) bool {
-	if now.Sub(d.surveyed) >= surveyDelays*d.needed() {
-		d.surveyed = now
+// swamped reports whether either host has lately been so late that its queues must be overflowing. A lost probe then says little of its path.
+func (d *reportDelay) swamped(now mono.Time) bool {
+	return d.swampedAt != 0 && now.Sub(d.swampedAt) < delayLife
+}
+
+// maySurvey reports whether the scheduler may run. With a delay it has one spell of some length in each surveyDelays, on average.
+// They come at random, so that some tunnel of a crowd that began together is always looking.
+func (d *reportDelay) maySurvey(spell time.Duration, random *rand.Rand, now mono.Time) bool {
+	if d.needed() == 0 {
+		return true
+	}
+	if now.Sub(d.surveyed) >= time.Duration(d.rest)*d.needed() {
+		d.surveyed, d.rest = now, random.IntN(2*surveyDelays)
 	}
 	return now.Sub(d.surveyed) < spell
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/plane"
 )
 
@@ -19,11 +20,19 @@ func (m *Manager) HeardReset(t *plane.Tunnel, from plane.Path, now mono.Time) {
 		return
 	}
 	if base := k.base().Route; from.Port == base.Port && from.Addr == base.Addr {
-		k.failover.reset = now
+		k.failover.reset, k.failover.resumes = now, now.Add(resetPause)
 	}
 }
 
-// awaitsNewTunnel reports whether a resetPause is under way.
+// HeardLater takes the peer's word that the handshake to replace a tunnel waits its turn. After a reset,
+// that prolongs the pause: the searches of thousands of old tunnels would keep a restarted hub from making the new ones.
+func (m *Manager) HeardLater(t *plane.Tunnel, now mono.Time) {
+	if k := m.links[t]; k != nil {
+		k.failover.resumes = now.Add(path.MaxQueue)
+	}
+}
+
+// awaitsNewTunnel reports whether such a pause is under way.
 func (f *failover) awaitsNewTunnel(now mono.Time) bool {
-	return now.Sub(f.reset) < resetPause && f.reset > f.tunnel.Activity().Heard
+	return now < f.resumes && f.reset > f.tunnel.Activity().Heard
 }

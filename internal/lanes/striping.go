@@ -29,6 +29,10 @@ func (s *striping) lanesWanted(now mono.Time) int {
 	return len(s.lanes) * 3 / 2
 }
 
+// onePolicer reports whether all the lanes are taken to share one. No move would part them, and each starts a window afresh,
+// which spoils the trial and takes more than a connection's share.
+func (s *striping) onePolicer() bool { return s.policy != nil && s.policy.Blind() }
+
 // mayStripe reports whether the transfers are few enough to gain by it.
 func (k *driver) mayStripe() bool {
 	fast := 0
@@ -53,9 +57,10 @@ func (k *driver) planStripes(view []place.Lane, now mono.Time) {
 	for _, l := range k.lanes[1:] {
 		if v := view[l.number]; v.Usable && l.path.Delay.Known {
 			window := l.Window()
+			room, _ := window.Room(window.InFlight, now)
 			s.lanes = append(s.lanes, stripe.Lane{
 				Number: l.number, Lag: v.Lag, Transfers: l.load.Fast, Sent: l.Traffic().TxPackets - window.Repaired, Policed: window.Policed(now) > 0,
-				Limited: l.load.Bulk > 0 && (window.UsuallyQueueing() || now.Sub(l.droppedAt) < l.memory()),
+				Limited: l.load.Bulk > 0 && (window.UsuallyQueueing() || now.Sub(l.droppedAt) < l.memory()), Idle: window.InFlight == 0 && room > 0,
 			})
 		}
 	}

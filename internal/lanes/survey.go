@@ -1,6 +1,8 @@
 package lanes
 
 import (
+	"slices"
+
 	"laneway/internal/candidates"
 	"laneway/internal/mono"
 	"laneway/internal/path"
@@ -30,9 +32,15 @@ func (sv *survey) optimise(now mono.Time) mono.Time {
 		sv.scheduler = nil
 		return mono.Never
 	}
+	trainGap := trainDelays * sv.delay.needed()
+	if sv.hopeful(now) {
+		trainGap = hopefulDelays * sv.delay.needed()
+	} else if sv.scheduler != nil && !sv.delay.maySurvey(3*sv.timeout(), sv.host.Rand, now) {
+		return mono.Never
+	}
 	// Several flows that begin together are taken for transfers, so that trains meet their first bursts.
 	rushed := sv.tunnel.Placer().Rushed(now)
-	if !sv.demand.heavy && !rushed || !sv.tunnel.Primary() {
+	if !sv.demand.heavy && !rushed || !sv.tunnel.Primary() || sv.demand.striping.onePolicer() {
 		return mono.Never
 	}
 	if sv.scheduler == nil {
@@ -50,7 +58,7 @@ func (sv *survey) optimise(now mono.Time) mono.Time {
 			sv.lanes[numbers[i]].penalty = penalty
 		}
 	}
-	if now.Sub(sv.trained) < trainDelays*sv.delay.needed() {
+	if now.Sub(sv.trained) < trainGap {
 		return mono.Never // the ticks go on
 	}
 	for _, p := range s.Probation(now) {
@@ -75,6 +83,13 @@ func (sv *survey) optimise(now mono.Time) mono.Time {
 		next = min(next, sv.planned.Add(path.Granularity))
 	}
 	return min(next, max(s.Deadline(), now.Add(path.Granularity)))
+}
+
+// hopeful reports whether the tunnel is one of a crowd, whose schedulers mostly rest, and has a transfer that could gain by an empty path.
+// Hosts that ask for more delay than the crowd explains are short of CPU, and not of paths. After a failover, the empty path is probably the faulty one.
+func (sv *survey) hopeful(now mono.Time) bool {
+	return sv.scheduler != nil && sv.share.crowded() && sv.delay.needed() <= sv.share.delay() && !sv.host.faultyPaths.recent(now) &&
+		slices.ContainsFunc(sv.lanes[1:], func(l *lane) bool { return l.load.Bulk > 0 && sv.scheduler.Hopeful(l.txRate, now) })
 }
 
 func (sv *survey) train(flows int, why path.Priority, now mono.Time) {
@@ -125,6 +140,8 @@ func (sv *survey) scheduled(now mono.Time) (lanes []schedule.Lane) {
 		if l.droppedAt.Sub(sv.manager.Held).Abs() < stallLoss { // the peer's socket overflowed while it was stalled, and more lanes would not help
 			described.Dropped = 0
 		}
+		// A lane that loses much has little to fear, and an overloaded host no room for the probes.
+		described.Careful = l.load.Careful && l.loss() < 2*path.FairLoss && !sv.delay.overloaded()
 		lanes = append(lanes, described)
 		lanes[len(lanes)-1].Striped = sv.demand.striping.wanted && (l.load.Bulk == 0 || sv.demand.striping.active)
 	}
@@ -186,6 +203,9 @@ func (sv *survey) follow(plan schedule.Plan, numbers []int, now mono.Time) {
 	}
 	for _, p := range plan.Validate {
 		sv.prover.prove(p, path.Trial, now)
+	}
+	if plan.ForBase != nil {
+		sv.prover.prove(plan.ForBase, path.Optimise, now)
 	}
 	if b := plan.Burst; b.Path != nil && sv.host.Budget.Spend(path.Trial, b.Length, sv.mtu.size(), now) {
 		for range b.Length {

@@ -193,3 +193,23 @@ func (q *delayQueue) deadline() mono.Time {
 	}
 	return q.entries[0].due
 }
+
+// Until a lighthouse has an update, it cannot name this host's relays, and the next may be a whole lighthouse.interval away.
+// So the first on each tunnel is repeated, but only a few times, as an old Nebula acknowledges none.
+const (
+	maxRepeats = 3
+	repeatGap  = 1500 * time.Millisecond
+)
+
+func (d *Discovery) repeatUpdates(out *Output, now mono.Time) {
+	if d.nextRepeat == 0 || now < d.nextRepeat {
+		return
+	}
+	d.nextRepeat = 0
+	for _, lighthouse := range d.cfg.Lighthouse.Hosts {
+		if t := d.tunnels[lighthouse]; t != nil && t.repeats > 0 && d.reports() {
+			d.update(out, lighthouse)
+			t.repeats, d.nextRepeat = t.repeats-1, now.Add(repeatGap)
+		}
+	}
+}

@@ -5,6 +5,7 @@
 package lighthouse
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -71,7 +72,9 @@ type Discovery struct {
 	names   map[string][]netip.Addr // the last good answer for each name in cfg
 	local   []netip.Addr
 
-	nextUpdate                  mono.Time
+	nextUpdate mono.Time
+	// nextRepeat is when unacknowledged updates are sent again, or 0.
+	nextRepeat                  mono.Time
 	punches, responds, expected delayQueue
 
 	stats   Stats
@@ -120,6 +123,9 @@ func (d *Discovery) Handle(now mono.Time, from *pki.Peer, payload []byte) (Outpu
 	case wire.MetaReply, wire.MetaPunch:
 		err = d.learn(&out, now, from, m)
 	case wire.MetaUpdateAck:
+		if t := d.tunnels.of(from); t != nil {
+			t.repeats = 0
+		}
 	default:
 		m.Type = 0
 	}
@@ -132,7 +138,7 @@ func (d *Discovery) Handle(now mono.Time, from *pki.Peer, payload []byte) (Outpu
 
 // Deadline is when Tick next has work to do. Any other call may bring it forward.
 func (d *Discovery) Deadline() mono.Time {
-	return min(d.nextUpdate, d.hints.deadline(), d.punches.deadline(), d.responds.deadline(), d.expected.deadline())
+	return min(d.nextUpdate, cmp.Or(d.nextRepeat, mono.Never), d.hints.deadline(), d.punches.deadline(), d.responds.deadline(), d.expected.deadline())
 }
 
 // Expects reports whether a host has been among the Seekers within the last Patience.
@@ -159,6 +165,7 @@ func (d *Discovery) Tick(now mono.Time) Output {
 			}
 		}
 	}
+	d.repeatUpdates(&out, now)
 	for d.punches.deadline() <= now {
 		out.Punches = append(out.Punches, d.punches.pop().addrs...)
 	}

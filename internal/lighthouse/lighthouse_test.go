@@ -126,6 +126,9 @@ func TestOldAndNewHostsMeetThroughALighthouse(t *testing.T) {
 	expect(t, "early punches", sought.Tick(t0).Punches, "[]")
 	expect(t, "punch delay", sought.Deadline().Sub(t0), "1s")
 	expect(t, "punches", sought.Tick(sought.Deadline()).Punches, "[203.0.113.3:1]")
+	expect(t, "repeats of an update whose ack never came", len(sought.Tick(sought.Deadline()).Sends), "1")
+	deliver(t, connect(t, sought, server, "203.0.113.4:2"), server, sought)
+	expect(t, "repeats after an ack", len(sought.Tick(sought.Deadline()).Sends), "0")
 	expect(t, "respond delay", sought.Deadline().Sub(t0), "5s")
 	expect(t, "responds", sought.Tick(sought.Deadline()).Reach, "[10.0.0.3]")
 

@@ -22,6 +22,9 @@ type tunnel struct {
 	relays   []netip.Addr
 	updated  bool
 
+	// repeats is how many more times this lighthouse is sent our first update, unless it acknowledges one.
+	repeats int
+
 	laneway bool
 	queries queryBucket
 }
@@ -84,6 +87,7 @@ func (d *Discovery) TunnelUp(now mono.Time, peer *pki.Peer, ownVersion cert.Vers
 	var out Output
 	if i := slices.IndexFunc(peer.Addrs, d.IsLighthouse); i >= 0 && d.reports() {
 		d.update(&out, peer.Addrs[i])
+		t.repeats, d.nextRepeat = maxRepeats, now.Add(repeatGap)
 	}
 	return out
 }

@@ -35,37 +35,38 @@ func saveCert(t *hostmap.Tunnel) handover.Cert {
 }
 
 // Save is in place of Close, and tells no peer. Neither the Mesh nor its Plane may be used again.
-func (m *Mesh) Save(now mono.Time) *handover.State {
-	peers := m.table.Peers()
-	for _, p := range peers {
+// The State's Peers are saved only as they are asked for, so that a successor can install the first meanwhile.
+func (m *Mesh) Save(now mono.Time) *handover.Saving {
+	var direct, relayed []*hostmap.Peer
+	for _, p := range m.table.Peers() {
 		m.nebulaPaths.AbortDrain(p, now)
+		if slices.ContainsFunc(p.Tunnels(), (*hostmap.Tunnel).Relayed) {
+			relayed = append(relayed, p)
+		} else {
+			direct = append(direct, p)
+		}
 	}
+	peers := slices.Concat(direct, relayed)
 	saver := m.plane.Save(now)
 	state := &handover.State{Epoch: saver.Epoch, Waiting: saver.Waiting(), Fragmented: saver.Fragmented, Resolved: m.discovery.SaveNames()}
 	m.nebulaPaths.Save(state, now)
 	state.FirstCalls = m.dialer.SaveFirstDials(now)
-	state.Peers = slices.Grow(state.Peers, len(peers))
-	var relayed []handover.Peer
-	for _, p := range peers {
-		saved := handover.Peer{Order: saver.Order(p.Tunnels()[0].Tunnel)}
-		m.dialer.SavePeer(p, &saved, now)
-		if t := p.Primary(); t != nil {
+	return handover.NewSaving(state, len(peers), func(i int) handover.Peer { return m.savePeer(peers[i], saver, now) })
+}
+
+func (m *Mesh) savePeer(p *hostmap.Peer, saver *plane.Saver, now mono.Time) handover.Peer {
+	saved := handover.Peer{Order: saver.Order(p.Tunnels()[0].Tunnel)}
+	m.dialer.SavePeer(p, &saved, now)
+	if t := p.Primary(); t != nil {
+		saved.Tunnels = append(saved.Tunnels, m.saveTunnel(t, saver, now))
+		m.discovery.Save(t.Cert, &saved)
+	}
+	for _, t := range p.Tunnels() {
+		if !t.Primary() {
 			saved.Tunnels = append(saved.Tunnels, m.saveTunnel(t, saver, now))
-			m.discovery.Save(t.Cert, &saved)
-		}
-		for _, t := range p.Tunnels() {
-			if !t.Primary() {
-				saved.Tunnels = append(saved.Tunnels, m.saveTunnel(t, saver, now))
-			}
-		}
-		if slices.ContainsFunc(p.Tunnels(), (*hostmap.Tunnel).Relayed) {
-			relayed = append(relayed, saved)
-		} else {
-			state.Peers = append(state.Peers, saved)
 		}
 	}
-	state.Peers = append(state.Peers, relayed...)
-	return state
+	return saved
 }
 
 func (m *Mesh) saveTunnel(t *hostmap.Tunnel, saver *plane.Saver, now mono.Time) handover.Tunnel {

@@ -98,7 +98,9 @@ func (r *recvErrors) handle(h wire.Header, from plane.Path, now mono.Time) {
 	if !r.Self.Config.Listen.AcceptRecvError.Allow(from.Addr.Addr()) {
 		return
 	}
-	r.dialer.Later(h, from, now)
+	if old := r.dialer.Later(h, from, now); old != nil {
+		r.liveness.lanes.HeardLater(old.Tunnel, now)
+	}
 	r.nebulaPaths.ProbeAnswered(index, now)
 	r.prober.Answered(index, now)
 	r.closer.OnRecvError(index, now)

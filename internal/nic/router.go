@@ -29,9 +29,9 @@ type Router struct {
 }
 
 type routeSocket struct {
-	mu    sync.Mutex
-	fd    int
-	reply [32 << 10]byte
+	mu     sync.Mutex
+	fd     int
+	buffer [32 << 10]byte // for a request, and then its reply
 }
 
 // OpenRouter returns one with a socket of its own, which its copies share.
@@ -125,36 +125,46 @@ func noRoute(err error) uplink.Route {
 }
 
 func (r Router) get(q uplink.Query, flags uint32) (uplink.Route, error) {
-	to := q.To.Addr()
-	msg := &nl.RtMsg{RtMsg: unix.RtMsg{Family: unix.AF_INET6, Dst_len: uint8(to.BitLen()), Src_len: uint8(q.Source.BitLen()), Flags: flags}}
-	if to.Is4() {
-		msg.Family, msg.Flags = unix.AF_INET, flags|unix.RTM_F_LOOKUP_TABLE
-	}
-	request := nl.NewNetlinkRequest(unix.RTM_GETROUTE, 0)
-	request.AddData(msg)
-	add := func(kind int, value []byte) { request.AddData(nl.NewRtAttr(kind, value)) }
-	add(unix.RTA_DST, to.AsSlice())
-	add(unix.RTA_IP_PROTO, []byte{unix.IPPROTO_UDP})
-	add(unix.RTA_SPORT, nl.BEUint16Attr(r.Port))
-	add(unix.RTA_DPORT, nl.BEUint16Attr(q.To.Port()))
-	add(unix.RTA_MARK, nl.Uint32Attr(r.Mark))
-	add(unix.RTA_OIF, nl.Uint32Attr(uint32(cmp.Or(q.Link, r.VRF))))
-	if q.Source.IsValid() {
-		add(unix.RTA_SRC, q.Source.AsSlice())
-	}
-
 	s := r.socket
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// The kernel has queued its one reply by the time that the write returns.
-	if _, err := unix.Write(s.fd, request.Serialize()); err != nil {
+	if _, err := unix.Write(s.fd, r.appendRequest(s.buffer[:0], q, flags)); err != nil {
 		return uplink.Route{}, err
 	}
-	n, err := unix.Read(s.fd, s.reply[:])
+	n, err := unix.Read(s.fd, s.buffer[:])
 	if err != nil {
 		return uplink.Route{}, err
 	}
-	return parseRoute(s.reply[:n])
+	return parseRoute(s.buffer[:n])
+}
+
+// appendRequest writes an RTM_GETROUTE into an empty b. Package nl would make kilobytes of garbage, and even an idle hub asks hundreds a second.
+func (r Router) appendRequest(b []byte, q uplink.Query, flags uint32) []byte {
+	order, to, family := binary.NativeEndian, q.To.Addr(), byte(unix.AF_INET6)
+	if to.Is4() {
+		family, flags = unix.AF_INET, flags|unix.RTM_F_LOOKUP_TABLE
+	}
+	b = append(b, make([]byte, unix.SizeofNlMsghdr)...)
+	b = order.AppendUint32(append(b, []byte{family, byte(to.BitLen()), byte(q.Source.BitLen()), 7: 0}...), flags)
+	add := func(kind uint16, value []byte) {
+		b = order.AppendUint16(order.AppendUint16(b, uint16(unix.SizeofRtAttr+len(value))), kind)
+		b = append(append(b, value...), make([]byte, -len(value)&3)...)
+	}
+	var word [4]byte
+	add(unix.RTA_DST, to.AsSlice())
+	add(unix.RTA_IP_PROTO, []byte{unix.IPPROTO_UDP})
+	add(unix.RTA_SPORT, binary.BigEndian.AppendUint16(word[:0], r.Port))
+	add(unix.RTA_DPORT, binary.BigEndian.AppendUint16(word[:0], q.To.Port()))
+	add(unix.RTA_MARK, order.AppendUint32(word[:0], r.Mark))
+	add(unix.RTA_OIF, order.AppendUint32(word[:0], uint32(cmp.Or(q.Link, r.VRF))))
+	if q.Source.IsValid() {
+		add(unix.RTA_SRC, q.Source.AsSlice())
+	}
+	order.PutUint32(b, uint32(len(b)))
+	order.PutUint16(b[4:], unix.RTM_GETROUTE)
+	order.PutUint16(b[6:], unix.NLM_F_REQUEST)
+	return b
 }
 
 // parseRoute reads the kernel's reply to RTM_GETROUTE.
@@ -176,14 +186,18 @@ func parseRoute(reply []byte) (route uplink.Route, err error) {
 // parseEntry reads the body of an RTM_NEWROUTE. A default route has no address.
 func parseEntry(body []byte) (route uplink.Route, to netip.Addr, err error) {
 	order := binary.NativeEndian
-	// The parser slices to aligned lengths, so it is given only whole words.
-	attrs, err := syscall.ParseNetlinkRouteAttr(&syscall.NetlinkMessage{Header: syscall.NlMsghdr{Type: unix.RTM_NEWROUTE}, Data: body[:len(body)&^3]})
-	if err != nil {
-		return route, to, err
+	if len(body) < unix.SizeofRtMsg {
+		return route, to, unix.EBADMSG
 	}
 	header := nl.DeserializeRtMsg(body)
 	route.Bits, route.Local = int(header.Dst_len), header.Type == unix.RTN_LOCAL
-	for _, a := range attrs {
+	for attrs := body[unix.SizeofRtMsg : len(body)&^3]; len(attrs) > 0; {
+		size := int(order.Uint16(attrs))
+		if size < unix.SizeofRtAttr || size > len(attrs) {
+			return uplink.Route{}, to, unix.EBADMSG
+		}
+		a := syscall.NetlinkRouteAttr{Attr: syscall.RtAttr{Type: order.Uint16(attrs[2:])}, Value: attrs[unix.SizeofRtAttr:size]}
+		attrs = attrs[(size+3)&^3:]
 		var word [4]byte
 		copy(word[:], a.Value)
 		switch value := order.Uint32(word[:]); a.Attr.Type {

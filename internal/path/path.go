@@ -81,6 +81,8 @@ type Path struct {
 	fault    Fault
 	failed   mono.Time
 	holdDown Backoff
+	// sameOutage says that it has been silent through one hold-down and into this one.
+	sameOutage bool
 }
 
 // State brings the state up to the time, and returns it.
@@ -228,6 +230,9 @@ func (p *Path) answer(probe *Probe, rtt time.Duration, tolerance float64) {
 			p.fault, p.holdDown.Tries = "", max(0, p.holdDown.Tries-1)
 		}
 	}
+	if p.state == Failed && p.sameOutage { // it has served its hold-down, and the later ones only saved probes
+		p.Reset()
+	}
 	if p.state != Failed && (p.state == Unvalidated || probe.Sent >= p.waiting) {
 		p.state, p.waiting = Active, 0
 	}
@@ -312,6 +317,7 @@ func (p *Path) judge(usual float64, now mono.Time) {
 
 // Fail starts the path's hold-down.
 func (p *Path) Fail(why Fault, now mono.Time) {
+	p.sameOutage = why == Silent && p.fault == Silent && p.Answered < p.failed && !p.InUse
 	p.holdDown.Forgive(2*maxHoldDown, now)
 	p.holdDown.Fail(nil, firstHoldDown, maxHoldDown, now)
 	p.state, p.fault, p.failed, p.Validated = Failed, why, now, 0

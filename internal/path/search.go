@@ -86,6 +86,9 @@ func (s *Search) Priority() Priority {
 // LastWideRound reports whether the latest round is that.
 func (s *Search) LastWideRound() bool { return s.Rounds == wideRounds }
 
+// Widest reports whether the latest round is that or the one before.
+func (s *Search) Widest() bool { return s.Rounds == wideRounds-1 || s.LastWideRound() }
+
 // Exhausted reports whether the wide rounds are over.
 func (s *Search) Exhausted() bool { return s.Rounds >= wideRounds }
 

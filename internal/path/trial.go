@@ -49,6 +49,11 @@ func (m *Manager) probeOnTrial() mono.Time {
 	// An answer that was late may have waited at the peer, which must then be sent less.
 	late := max(0, others[0].RTT.Latest-m.view.Slowest)
 	if t.probes++; t.probes%batchLength == 0 {
+		// Only a later probe's answer shows that the batch is lost, and the search may find no second path that gives one.
+		// The first batch goes without, as an overloaded peer can drop all of it.
+		if t.probes > batchLength && p.state != Failed && !m.view.Migrating {
+			m.do(Action{Kind: Send, Path: others[0]})
+		}
 		t.next = m.now.Add(m.view.Slowest + late)
 	} else {
 		t.next = m.now.Add(probeGap + late/2)

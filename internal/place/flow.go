@@ -29,8 +29,8 @@ const (
 	// rateMemory is the time constant of a heavy flow's rates.
 	rateMemory = 50 * time.Millisecond
 
-	// Small packets below this many bytes a second load a core, not a path.
-	smallPacket  = 300
+	// Packets below SmallPacket bytes, and chattyBudget bytes a second, load a core and not a path.
+	SmallPacket  = 300
 	chattyBudget = 5e6
 	// So do calls, which are a flow's if they make up callShare of its bytes.
 	callShare = 0.8
@@ -50,6 +50,7 @@ type Flow struct {
 	sent              uint8  // packets, up to exchangePackets
 	stream, opens     bool
 	bulk              bool    // see CountBulk
+	unrepaired, mixed bool    // see CountUnrepaired
 	relayedAcks       bool    // see SetRelayedAcks
 	heavy             *member // nil while light
 }
@@ -65,6 +66,10 @@ func (f *Flow) CountCall(bytes int) { f.calls += bytes }
 
 // CountBulk says that what the flow is about to send is part of a transfer, however little it is. That makes it heavy.
 func (f *Flow) CountBulk() { f.bulk = true }
+
+// CountUnrepaired says that what the flow is about to send may stay lost if it is, being neither TCP nor a stream.
+// A mixed flow is all the light ones of a relayed pair, so its rate says nothing of any one of them.
+func (f *Flow) CountUnrepaired(mixed bool) { f.unrepaired, f.mixed = true, mixed }
 
 // SetRelayedAcks says whether the flow's small packets, unless they are calls, acknowledge a relayed transfer.
 // A relay sends both directions, so they wait there in the queues that the transfers fill.
@@ -118,6 +123,8 @@ type member struct {
 	listed                         bool // in Placer.members
 	// ended is when it sent its last packet, or 0. It then loads no lane.
 	ended mono.Time
+	// carefulUntil is when it stops being careful, unless it sends more that is slow and unrepaired.
+	carefulUntil mono.Time
 }
 
 // measure folds what f has sent since its last review into the rates.
@@ -134,8 +141,14 @@ func (m *member) measure(f *Flow, now mono.Time) {
 	m.packetRate += gain * (float64(f.packets)/span.Seconds() - m.packetRate)
 	m.callRate += gain * (float64(f.calls)/span.Seconds() - m.callRate)
 	m.seen, m.stream = now, f.stream
+	if f.unrepaired && f.established(now) && (m.byteRate < heavyByteRate || f.mixed || f.bulk) {
+		m.carefulUntil = now.Add(absent)
+	}
 	m.relayedAcks = f.relayedAcks && m.callRate <= (1-callShare)*m.byteRate
 }
+
+// careful reports whether a path that flaps would cost the flow more than a late move.
+func (m *member) careful() bool { return m.seen < m.carefulUntil }
 
 func (m *member) faded(heavyRate float64, now mono.Time) bool {
 	return m.byteRate < heavyRate/4 && m.packetRate < heavyPacketRate/4 && now.Sub(m.born) > heavyGrace
@@ -143,5 +156,5 @@ func (m *member) faded(heavyRate float64, now mono.Time) bool {
 
 // isChatty tells a stream of acknowledgements or calls from a transfer.
 func (m *member) isChatty() bool {
-	return (m.byteRate < smallPacket*m.packetRate || m.callRate > callShare*m.byteRate) && m.byteRate < chattyBudget
+	return (m.byteRate < SmallPacket*m.packetRate || m.callRate > callShare*m.byteRate) && m.byteRate < chattyBudget
 }

@@ -17,6 +17,8 @@ type flow struct {
 	packets, size int
 	lane          int
 	calls         bool
+	// unrepaired and mixed are as in CountUnrepaired.
+	unrepaired, mixed bool
 }
 
 func bulk() *flow   { return &flow{packets: 100, size: 1400} }
@@ -41,6 +43,9 @@ func newTunnel(lanes []place.Lane, flows ...*flow) *tunnel {
 func (t *tunnel) run(d time.Duration) (moves int) {
 	for end := t.now.Add(d); t.now < end; t.now = t.now.Add(time.Millisecond) {
 		for _, f := range t.flows {
+			if f.unrepaired {
+				f.CountUnrepaired(f.mixed)
+			}
 			if f.packets > 0 && t.Due(&f.Flow, t.now) {
 				if lane, _ := t.Place(&f.Flow, t.now); lane != f.lane {
 					f.lane = lane
@@ -183,6 +188,26 @@ func TestLargeCallsKeepOutOfFullLanes(t *testing.T) {
 	}
 }
 
+func TestOnlyUnrepairedFlowsThatMayBeSlowTakeNoRisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		flow *flow
+		lane int
+	}{
+		"slow TCP":                     {&flow{packets: 1, size: 400}, 1},
+		"slow UDP":                     {&flow{packets: 1, size: 400, unrepaired: true}, place.Base},
+		"fast UDP":                     {&flow{packets: 100, size: 1400, unrepaired: true}, 1},
+		"a relayed pair's light flows": {&flow{packets: 100, size: 1400, unrepaired: true, mixed: true}, place.Base},
+	} {
+		tn := newTunnel(usable(0), c.flow)
+		tn.SetHeldBack(true)
+		tn.run(time.Second)
+		tn.SetLanes([]place.Lane{{}, {Usable: true, Unproved: true, WorthTheRisk: true}})
+		if tn.run(time.Second); c.flow.lane != c.lane {
+			t.Errorf("%s: on lane %d, want %d", name, c.flow.lane, c.lane)
+		}
+	}
+}
+
 func TestSlowFlowWhoseLaneHasGoneWaitsOnTheBase(t *testing.T) {
 	// The unproved lane is another, or its own with a new path.
 	for _, unproved := range [][]place.Lane{{{}, {}, {Usable: true, Unproved: true}}, {{}, {Usable: true, Unproved: true}}} {
@@ -200,6 +225,31 @@ func TestSlowFlowWhoseLaneHasGoneWaitsOnTheBase(t *testing.T) {
 			if tn.run(50 * time.Millisecond); f.lane != want {
 				t.Errorf("with lanes %+v the flow is on %d", lanes, f.lane)
 			}
+		}
+	}
+}
+
+func TestOnlyARushOnALongPathTurnsHeavyAtOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		connections            int
+		long, sharedOut, heavy bool
+	}{
+		"a rush":                  {connections: 4, long: true, heavy: true},
+		"too few":                 {connections: 3, long: true},
+		"a short path":            {connections: 4},
+		"a gateway's connections": {connections: 4, long: true, sharedOut: true},
+	} {
+		tun := newTunnel(slices.Repeat([]place.Lane{{Usable: true, Light: c.sharedOut}}, 9))
+		tun.SetHeldBack(c.long)
+		flows := make([]place.Flow, c.connections)
+		for i := range flows {
+			flows[i].Opens()
+			tun.Place(&flows[i], tun.now)
+		}
+		first, answered := &flows[0], tun.now.Add(50*time.Millisecond)
+		tun.Foresee(first, answered)
+		if tun.Place(first, answered); first.Heavy() != c.heavy {
+			t.Errorf("%s: heavy is %t", name, first.Heavy())
 		}
 	}
 }

@@ -37,7 +37,8 @@ type Lane struct {
 	// Slow says that the lane has more delay than the base.
 	Slow bool
 	// Unproved says that its path has not lately shown that it is neither narrow nor lossy.
-	Unproved bool
+	// WorthTheRisk says that a flow whose losses are repaired need not wait for that.
+	Unproved, WorthTheRisk bool
 	// Crowded says that the host has so many busy tunnels that they load its path much as they do any other.
 	Crowded bool
 	// Penalty is how much worse than the best its path is for a new transfer, in flows.
@@ -62,6 +63,8 @@ type Load struct {
 	Weight float64
 	// Awaited says that a flow is waiting for the lane's path to be proved.
 	Awaited bool
+	// Careful says that the lane has a slow flow whose losses nothing repairs.
+	Careful bool
 }
 
 // Placer places one tunnel's flows. Its zero value has only the base.
@@ -187,6 +190,15 @@ func (p *Placer) rush(now mono.Time) bool {
 // Rushed reports whether several flows have just begun together.
 func (p *Placer) Rushed(now mono.Time) bool { return now.Sub(mono.Time(p.rushAt.Load())) < absent }
 
+// Foresee is told that f is about to send a full segment. Where paths are long or full, a new connection of a rush turns heavy at once.
+// Together their first flights would overflow the base's queue unrepaired, and CUBIC takes many seconds to recover from a loss so early.
+// Connections that come in such numbers that they are shared out as light flows are no parallel transfers.
+func (p *Placer) Foresee(f *Flow, now mono.Time) {
+	if f.heavy == nil && f.opens && !f.established(now) && p.heldBack.Load() && p.Rushed(now) && p.light.Load() == nil {
+		f.CountBulk()
+	}
+}
+
 // Place returns f's lane, and whether f has just turned heavy or made a rush.
 func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 	if f.heavy == nil {
@@ -216,6 +228,7 @@ func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 		lane = cmp.Or(p.openingLane(f, now), lane)
 	}
 	f.bytes, f.packets, f.calls, f.bulk, f.since, f.due = 0, 0, 0, false, now, now.Add(period)
+	f.unrepaired = false
 	return lane, turned
 }
 
@@ -261,7 +274,10 @@ func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
 // may have degraded unseen. A quick transfer takes that risk, but a slow flow gains little from a move, and so does one of a crowd.
 func (p *Placer) shouldWait(m *member, to int) bool {
 	canStay := m.lane == Base || p.usable(m.lane)
-	return to != m.lane && canStay && !m.chatty && (m.byteRate < heavyByteRate || p.lanes[to].Crowded) && p.lanes[to].Unproved
+	if to == m.lane || !canStay || !p.lanes[to].Unproved {
+		return false
+	}
+	return m.careful() || !m.chatty && (m.byteRate < heavyByteRate || p.lanes[to].Crowded) && !p.lanes[to].WorthTheRisk
 }
 
 // End frees the place of a heavy flow that is sending its last packet. The flow keeps its lane, for what it must resend.
@@ -349,6 +365,7 @@ func (p *Placer) charge(m *member, sign int) {
 	if m.fast {
 		load.Fast += sign
 	}
+	load.Careful = load.Careful || sign > 0 && m.careful() // until the next tally
 	load.Bulk += sign
 	load.Weight += float64(sign) * m.weight
 }

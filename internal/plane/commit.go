@@ -99,7 +99,8 @@ func (in *Inbound) OnlyAcks() bool {
 
 // Commit acts on what Open has unsealed. For the datagrams of one socket it
 // must be called in the order they were read, or some will be dropped as late.
-func (in *Inbound) Commit(now mono.Time) {
+func (in *Inbound) Commit(now mono.Time) Delivered {
+	in.delivered, in.queuedFrames = Delivered{}, false
 	for rest := in.opened; len(rest) > 0; {
 		n, astray := 0, false
 		for ; n < len(rest) && rest[n].rx == rest[0].rx; n++ {
@@ -115,6 +116,7 @@ func (in *Inbound) Commit(now mono.Time) {
 		in.plane.notify(e)
 	}
 	in.handshakes = nil
+	return in.delivered
 }
 
 func (in *Inbound) commit(r *receiver, batch []datagram, astray bool, now mono.Time) {
@@ -174,7 +176,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 				sum = &ownFrames
 			}
 			sum.RxPackets += uint64(d.count())
-			sum.RxBytes += uint64(len(d.body) + d.count()*(d.ClearLen()+wire.TagLen))
+			sum.RxBytes += uint64(d.bodyLen() + d.count()*(d.ClearLen()+wire.TagLen))
 		}
 		if d.Type != wire.TypeLaneData && seq == r.window.Highest() {
 			t.noteSource(d, now)

@@ -2,6 +2,7 @@ package plane
 
 import (
 	"cmp"
+	"math/bits"
 
 	"laneway/internal/firewall"
 	"laneway/internal/flowcount"
@@ -25,12 +26,22 @@ type delivery struct {
 	// written and unwritten say that the device has taken or refused a write since the last run was offered.
 	written, unwritten bool
 	// refused says that the guard has turned a run away.
-	refused bool
+	refused   bool
+	delivered Delivered // by this Commit
 
 	onward   *Relay
 	frames   [][]byte // to be forwarded through onward
 	borrowed []*held
 }
+
+// Delivered counts what one Commit had for the device.
+type Delivered struct {
+	Writes int
+	ports  uint64 // each flow's portBit
+}
+
+// Flows returns a lower bound on the number of flows that were written to.
+func (d Delivered) Flows() int { return bits.OnesCount64(d.ports) }
 
 // run is packets of one flow on their way to one TUN write.
 type run struct {
@@ -194,6 +205,8 @@ func (in *Inbound) write(r *run, now mono.Time) {
 	}
 	if r.Opens == 0 {
 		r.Parts = r.Finish()
+		in.delivered.Writes++
+		in.delivered.ports |= portBit(&r.flow)
 		if counts := in.plane.flowCounts.Load(); counts != nil {
 			counts.Add(flowcount.Key{Flow: r.flow, Peer: r.lane.tunnel.addrs[0]}, r.lane.number, r.packets, packetLen(r.Parts))
 		}

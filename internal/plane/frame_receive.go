@@ -37,7 +37,9 @@ type frameRun struct {
 	relay   *Relay // nil for a marker
 	channel uint8
 	count   int
-	stamp   mono.Time
+	// stamp is when the last reached the kernel. Of chunks only the newest is timed, so a run of them may span many GSO batches.
+	stamp mono.Time
+	timed bool // it has some other datagram
 }
 
 // runLabel is the first of a run's parts. The guard joins the parts of a run that it holds, so this says what they are:
@@ -96,26 +98,42 @@ func (in *Inbound) laneFrame(d *datagram, now mono.Time) {
 		return
 	}
 	if n := len(in.frameRuns); n > 0 && in.frameRuns[n-1].takes(d, in.late) {
-		r := &in.frameRuns[n-1]
-		r.Last.Counter, r.count, in.framed = d.Counter, r.count+1, append(in.framed, d.body)
+		in.addFrames(d)
 		return
 	}
 	switch relay := d.laneFrameEntry(); {
 	case h.Channel() > wire.MaxLanes:
-		t.dropData(DropInMalformed, 1, now)
+		t.dropData(DropInMalformed, d.count(), now)
 	case relay == nil || relay.forwards.Load() && relay.nextHop() == nil:
 		in.plane.deadEnd(d, h.Entry(), now)
 	default:
 		relay.used.touch(now)
-		if in.startFrameRun(frameRun{flow: wire.FrameFlow(relay.target, h.Channel()), relay: relay, channel: h.Channel(), count: 1}, d, now) {
-			in.framed = append(in.framed, d.body)
+		if in.startFrameRun(frameRun{flow: wire.FrameFlow(relay.target, h.Channel()), relay: relay, channel: h.Channel()}, d, now) {
+			in.addFrames(d)
 		}
 	}
 }
 
+// addFrames adds d, which may be a series, to the last run.
+func (in *Inbound) addFrames(d *datagram) {
+	r := &in.frameRuns[len(in.frameRuns)-1]
+	r.Last.Counter, r.count, r.stamp = d.lastCounter(), r.count+d.count(), d.stamp
+	for i := range d.count() {
+		rest := d.body[i*(d.firstLen()+d.gap()):]
+		framed := rest[:min(d.firstLen(), len(rest))]
+		in.framed, r.timed = append(in.framed, framed), r.timed || !isChunk(framed)
+	}
+}
+
+func isChunk(datagram []byte) bool {
+	h, err := wire.ParseHeader(datagram)
+	return err == nil && h.IsChunk()
+}
+
 func (r *frameRun) takes(d *datagram, late bool) bool {
 	h := d.frameHeader()
-	return r.relay != nil && r.relay.name.Index == h.Entry() && r.channel == h.Channel() && r.stamp == d.stamp && r.count < batchPackets &&
+	return r.relay != nil && r.relay.name.Index == h.Entry() && r.channel == h.Channel() && r.count < batchPackets &&
+		(r.stamp == d.stamp || !r.timed && isChunk(d.body)) &&
 		!late && !r.Late && r.Wait == d.Subtype.Wait().Duration() && (d.Counter^r.First.Counter)>>wire.SequenceBits == 0
 }
 
@@ -129,7 +147,7 @@ func (in *Inbound) frameMarker(m *wire.Marker, d *datagram, now mono.Time) {
 // startFrameRun stamps r as d is. It reports false if d has no place in the sender's order, or came in a frame itself.
 func (in *Inbound) startFrameRun(r frameRun, d *datagram, now mono.Time) bool {
 	if in.nested { // it holds a channel's lock, and could wait for itself
-		in.plane.drop(DropNoRelay, r.count)
+		in.plane.drop(DropNoRelay, d.count())
 		return false
 	}
 	rank := d.rank(now)
@@ -231,6 +249,7 @@ func (s *frameSink) Deliver(parts [][]byte) {
 func (in *Inbound) commitFramed(r *Relay, datagrams [][]byte, stamp, now mono.Time) {
 	inner := in.nestedInbound()
 	for len(datagrams) > 0 {
+		in.queuedFrames = wire.ClaimedChunkHeader(datagrams[0])&wire.ChunkQueued != 0
 		gso, n := closeUp(datagrams)
 		inner.Open(gso, r.Path(), stamp, now)
 		datagrams = datagrams[n:]

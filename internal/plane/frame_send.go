@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/packet"
+	"laneway/internal/place"
 	"laneway/internal/wire"
 )
 
@@ -89,6 +90,8 @@ func (w *writer) frameOnLane(r *Relay, remote wire.Index, channel uint8, datagra
 		f.place.CountBulk()
 	} else if err == nil && h.IsAck() {
 		f.place.SetRelayedAcks(true)
+	} else if err == nil && h.Type != wire.TypeLaneControl && len(datagrams[0]) > place.SmallPacket {
+		f.place.CountUnrepaired(channel == 0)
 	}
 	var markers *sendBatch
 	if t := f.hopFor(r, now); f.due(t, now) {

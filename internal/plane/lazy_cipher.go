@@ -62,11 +62,7 @@ func (e *expandedKeys) add(ciphers ...*lazyCipher) {
 
 // sweep works without the lock, which a thread of the data path may want.
 func (e *expandedKeys) sweep() {
-	e.mu.Lock()
-	all := e.ciphers
-	e.ciphers = nil
-	e.mu.Unlock()
-	e.add(slices.DeleteFunc(all, func(c *lazyCipher) bool {
+	e.add(slices.DeleteFunc(e.take(), func(c *lazyCipher) bool {
 		unused := c.idle.Add(1) > c.patience
 		if unused {
 			c.patience = laterIdleSweeps
@@ -74,4 +70,20 @@ func (e *expandedKeys) sweep() {
 		}
 		return unused
 	})...)
+}
+
+// ReleaseKeys lets go of every expanded key, ahead of a collection. Those in use lie scattered among many that have
+// gone, and would keep their pages resident. They are expanded again side by side. It may be called from any goroutine.
+func (p *Plane) ReleaseKeys() {
+	for _, c := range p.keys.take() {
+		c.aead.Store(nil)
+	}
+}
+
+func (e *expandedKeys) take() []*lazyCipher {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	all := e.ciphers
+	e.ciphers = nil
+	return all
 }

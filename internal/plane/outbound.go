@@ -197,6 +197,8 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		f.version = version
 		if f.stream != nil {
 			f.stream.Retries.Note(&it.Super)
+		} else if len(it.Data) >= place.FullSegment {
+			t.placer.Foresee(&f.place, now)
 		}
 		if f.due(t, now) || f.stream != nil && f.stream.Retries.Repeated() {
 			it = o.review(it, f, &key, t, now)
@@ -329,6 +331,9 @@ func (f *flow) chooseLane(t *Tunnel, now mono.Time) int {
 func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mono.Time) *item {
 	if it.Info.TCPFlags&packet.SYN != 0 {
 		f.place.Opens()
+	}
+	if key.Proto != packet.TCP {
+		f.place.CountUnrepaired(false)
 	}
 	f.place.SetRelayedAcks(key.Proto == packet.TCP && t.Path().Relay != nil)
 	leg := t.legOf(f.chooseLane(t, now)).classOf(it, f.place.Heavy(), now)

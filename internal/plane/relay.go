@@ -159,11 +159,11 @@ func (e *Event) readFrame(framed []byte) bool {
 
 // deadEnd drops a frame that has nowhere to go. It is reported, as its sender takes the way for made.
 func (p *Plane) deadEnd(d *datagram, entry wire.Index, now mono.Time) {
-	d.rx.lane.tunnel.dropData(DropNoRelay, 1, now)
+	d.rx.lane.tunnel.dropData(DropNoRelay, d.count(), now)
 	e := Event{Kind: EventUnknownIndex, Header: d.Header, From: d.from}
 	e.Header.Index = entry
 	// Data is spaced by its own index, or a stream would hide the handshake that repairs the way.
-	if e.readFrame(d.body) && p.mayReport(cmp.Or(e.Framed, entry), now) {
+	if e.readFrame(d.body[:d.firstLen()]) && p.mayReport(cmp.Or(e.Framed, entry), now) {
 		p.notify(e)
 	}
 }

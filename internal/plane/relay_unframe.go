@@ -11,7 +11,12 @@ type unframing struct {
 	turns   []entryTurn
 	// nested marks an Inbound that is another's relayed. It takes no turns, as it could wait for its own thread's.
 	nested bool
+	// queuedFrames says that the last frames for this host in this Commit began with wire.ChunkQueued.
+	queuedFrames bool
 }
+
+// TookQueuedFrames reports whether the last Commit took a relayed stream that ends at this host, and whose queue stands.
+func (in *Inbound) TookQueuedFrames() bool { return in.queuedFrames }
 
 type entryTurn struct {
 	relay  *Relay

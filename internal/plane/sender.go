@@ -123,7 +123,9 @@ func (w *writer) submit(s *sender, c *sendBatch, now mono.Time) {
 	s.bytes.Add(uint64(len(c.data)))
 	s.lane.tunnel.last.spoke.touch(now)
 	w.now = now
-	w.spinUntil(func() bool { return s.line.Due(c.first) })
+	if len(c.data) > batchBytes { // another thread sends a shorter one from a cold cache in less time than the wait takes
+		w.spinUntil(func() bool { return s.line.Due(c.first) })
+	}
 	s.line.Add(c.first, uint64(c.count), c, w)
 }
 

@@ -108,7 +108,7 @@ func (in *Inbound) enterStream(t *Tunnel, generation uint64, chunks int, now mon
 		in.flush(now)
 		id, mayBegin := repair.StreamID{Rank: rank, Generation: generation}, in.chunks.chunk&wire.ChunkCarried == 0
 		in.stream, in.generation, in.refused = t.peer.streams.from.Find(id, mayBegin, now), generation, false
-		if in.stream != nil {
+		if in.stream != nil && !in.spinUntil(in.stream.TryLock) {
 			in.stream.Lock()
 		}
 	}

@@ -181,13 +181,14 @@ func (w *writer) sealChunks(b *repair.Batch, c *sendBatch) {
 		h := wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.PayloadChunk, burst.Stream.Wait), Reserved: s.leg, Index: s.lane.remote}.Prefix()
 		c.tos = s.class | s.outerECN(burst.ECN)
 		s.lane.txECN.note(c.tos, uint64(burst.Datagrams()))
+		generation, flags := burst.Stream.ID<<wire.SequenceBits, burst.Hint
+		if burst.Stream.Tunnel != s.lane.tunnel.serial {
+			flags |= wire.ChunkCarried
+		}
 		for done := 0; done < burst.Size; seq++ {
 			n := min(burst.Stride, burst.Size-done)
-			chunk := wire.NewChunkHeader(burst.Offset+uint64(done), burst.ECN, burst.Asks && done+n == burst.Size)
-			if burst.Stream.Tunnel != s.lane.tunnel.serial {
-				chunk |= wire.ChunkCarried
-			}
-			d := binary.BigEndian.AppendUint64(h.Append(c.extend(clearLen+n+wire.TagLen), burst.Stream.ID<<wire.SequenceBits|seq), uint64(chunk))
+			chunk := flags | wire.NewChunkHeader(burst.Offset+uint64(done), burst.ECN, burst.Asks && done+n == burst.Size)
+			d := binary.BigEndian.AppendUint64(h.Append(c.extend(clearLen+n+wire.TagLen), generation|seq), uint64(chunk))
 			w.sealBehind(c, d, b.Next(d[clearLen:clearLen+n]))
 			done += n
 		}

@@ -122,6 +122,22 @@ func TestThreadsShareOneFlowAcrossMoves(t *testing.T) {
 	s.expectLost(0)
 }
 
+func TestAShortBatchIsLeftToTheThreadWhoseTurnItIs(t *testing.T) {
+	w, p := newPair(t, true)
+	s, second := newStream(p.a, p.b), p.a.NewOutbound(p.a.NewIO())
+	second.Spin = func(mono.Time) bool {
+		t.Error("it spun for its turn")
+		return false
+	}
+	for _, out := range []*plane.Outbound{p.a.out, second} {
+		_, _, _ = out.Take(p.a.ingress, &queue{offloadtest.Plain(s.packet(100))}, w.now)
+	}
+	second.Flush(w.now)
+	p.a.out.Flush(w.now)
+	w.flow()
+	s.expectLost(0)
+}
+
 // Many senders can share one relay hop, and only one thread at a time writes to it.
 func TestFramesQueueLittleBehindASlowSend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -31,6 +31,7 @@ const (
 //
 // Such a queue delivers at an even pace whatever we do, and coalescing (reading only at each tick) only takes the place of some of its wait.
 // A flow that its window limits sends when we deliver, so each wait for a tick comes back as a gap, which ends the coalescing.
+// A stream's queue is mostly at its sender, whose pace leaves gaps too. So that says when one stands. See journal/queued-chunks.md.
 type arrivals struct {
 	buffer func() int // the socket's size, in bytes
 
@@ -42,17 +43,26 @@ type arrivals struct {
 	behind      time.Duration
 	idle        time.Duration
 
+	busy bool             // the last period had one path's lane data, enough to be worth coalescing and not too much for the buffer
+	slow bool             // as busy, but with down to an eighth of enough
+	hint wire.ChunkHeader // of the last message
+
 	lost          time.Duration
 	full, backoff int // in periods
 }
 
 // queued reports whether the socket's reads may be coalesced.
-func (a *arrivals) queued() bool { return a.full > a.backoff }
+func (a *arrivals) queued() bool { return a.even() || a.busy && a.hint&wire.ChunkQueued != 0 }
+
+func (a *arrivals) striped() bool { return a.hint&wire.ChunkStriped != 0 }
+
+func (a *arrivals) even() bool { return a.full > a.backoff }
 
 func (a *arrivals) note(m *udp.Message) {
 	if h, err := wire.ParseHeader(m.Data); err != nil || h.Type != wire.TypeLaneData || m.From != a.from {
 		a.from, a.mixed = m.From, true
 	}
+	a.hint = wire.ClaimedChunkHeader(m.Data)
 	a.behind = max(0, a.behind+m.Stamp.Sub(a.last)-min(a.timeOf(len(m.Data)), maxGap))
 	if a.behind > jitter {
 		a.idle, a.behind = a.idle+a.behind-jitter, jitter
@@ -67,14 +77,16 @@ func (a *arrivals) note(m *udp.Message) {
 func (a *arrivals) timeOf(bytes int) time.Duration { return time.Duration(float64(bytes) * a.perByte) }
 
 func (a *arrivals) judge(span time.Duration) {
-	coalesced := a.queued()
+	coalesced := a.even()
 	if coalesced {
 		a.lost = max(0, a.lost+span-span/lossParts-a.timeOf(a.bytes))
 	}
 	// The buffer must hold what comes between ticks, and while a late worker gets to it.
 	needed := 4 * a.bytes / int(period/coalesceTime)
+	a.busy = !a.mixed && a.bytes >= minBytes && needed < a.buffer()
+	a.slow = !a.mixed && a.bytes >= minBytes/8 && a.bytes < minBytes && relayedTicks*needed < a.buffer()
 	switch {
-	case !a.mixed && a.idle < maxIdle && a.lost < maxLost && a.bytes >= minBytes && needed < a.buffer():
+	case a.busy && a.idle < maxIdle && a.lost < maxLost:
 		a.full++
 		if coalesced && a.lost == 0 {
 			a.backoff = max(a.backoff-recovery, 0)

@@ -1,6 +1,7 @@
 package pump
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -70,6 +71,28 @@ func TestASocketCoalescesOnlyBehindAQueueOfItsOwnPath(t *testing.T) {
 	} {
 		if rate, coalesced := c.run(true); c.coalesces && (coalesced < 0.99 || rate < 0.999) || !c.coalesces && coalesced > 0 {
 			t.Errorf("with %s, %.1f%% waited, at %.1f%% of the path's rate", name, 100*coalesced, 100*rate)
+		}
+	}
+}
+
+func TestAStreamsSenderSaysWhenItsQueueStands(t *testing.T) {
+	inBursts := func(flags wire.ChunkHeader) func(int, *udp.Message) {
+		return func(n int, m *udp.Message) {
+			h := wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.PayloadChunk, 0)}
+			m.Data = binary.BigEndian.AppendUint64(h.Append(m.Data[:0]), uint64(flags))[:superPacket]
+			m.Stamp = m.Stamp.Add(time.Duration(7-n%8) * serialization)
+		}
+	}
+	for name, c := range map[string]struct {
+		loop
+		coalesces bool
+	}{
+		"the flag":       {loop{25, time.Millisecond, udp.MinBuffer, inBursts(wire.ChunkQueued)}, true},
+		"no flag":        {loop{25, time.Millisecond, udp.MinBuffer, inBursts(0)}, false},
+		"a small buffer": {loop{25, time.Millisecond, 212 << 10, inBursts(wire.ChunkQueued)}, false},
+	} {
+		if _, coalesced := c.run(true); c.coalesces && coalesced < 0.99 || !c.coalesces && coalesced > 0 {
+			t.Errorf("with %s, %.1f%% waited", name, 100*coalesced)
 		}
 	}
 }

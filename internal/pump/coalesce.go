@@ -11,27 +11,36 @@ import (
 	"laneway/internal/mono"
 )
 
-// coalesceTime is the longest that a source is left unread. At 2.5 Gbit/s it gathers four super-packets for one write to the device.
+// coalesceTime is the time between ticks. At 2.5 Gbit/s it gathers four super-packets for one write to the device.
 const coalesceTime = 800 * time.Microsecond
+
+// relayedTicks is how long a slow, relayed stream whose queue stands is left unread. Each write to the device draws a TCP
+// acknowledgement, which shares the relay's link with the data in both directions. See journal/relay-capacity.md.
+const relayedTicks = 2
 
 // timerID stands for the timer among an epoll set's sources.
 const timerID = -1
 
-// coalescing is the sources that are left alone until the next tick. They share it, so that one wake-up serves all.
+// coalescing is the sources that are left alone until a tick. They share it, so that one wake-up serves all.
 type coalescing struct {
 	timer   source
 	mu      sync.Mutex
 	sources []*source
 }
 
-// coalesce takes the place of release.
-func (pm *pump) coalesce(s *source) {
+// coalesce takes the place of release, for so many ticks.
+func (pm *pump) coalesce(s *source, ticks int) {
 	r := &pm.coalescing
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.sources = append(r.sources, s); len(r.sources) > 1 {
-		return
+	s.ticksLeft = ticks
+	if r.sources = append(r.sources, s); len(r.sources) == 1 {
+		pm.awaitTick()
 	}
+}
+
+func (pm *pump) awaitTick() {
+	r := &pm.coalescing
 	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(coalesceTime) - int64(mono.Now())%int64(coalesceTime))}
 	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(r.timer.fd), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0); errno != 0 {
 		pm.fail(fmt.Errorf("set a timer: %w", errno))
@@ -44,8 +53,15 @@ func (pm *pump) tick() {
 	r := &pm.coalescing
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	waiting := r.sources[:0]
 	for _, s := range r.sources {
-		pm.release(s, false)
+		if s.ticksLeft--; s.ticksLeft > 0 {
+			waiting = append(waiting, s)
+		} else {
+			pm.release(s, false)
+		}
 	}
-	r.sources = r.sources[:0]
+	if r.sources = waiting; len(waiting) > 0 {
+		pm.awaitTick()
+	}
 }

@@ -45,10 +45,15 @@ func (pl *pool) control(op int, s *source) {
 	}
 }
 
-// call sets one more worker going, unless there is no core for it. Each pool's
+// mayCall reports whether there is a core for one more worker. Each pool's
 // first worker is mostly asleep while the other pool is busy, so the two count as one.
+func (pl *pool) mayCall(now mono.Time) bool {
+	return pl.active.Load() == 0 || int(pl.light.active.Load()+pl.bulk.active.Load()) <= pl.cpuBudget.workers(now)
+}
+
+// call sets one more worker going, if it may.
 func (pl *pool) call() {
-	if pl.active.Load() > 0 && int(pl.light.active.Load()+pl.bulk.active.Load()) > pl.cpuBudget.workers(mono.Now()) {
+	if !pl.mayCall(mono.Now()) {
 		return
 	}
 	pl.mu.Lock()

@@ -17,12 +17,17 @@ const (
 	readSlots = 16
 	// readBytes is how much to read at once: eight full GRO batches, which stay in cache until they are written.
 	readBytes = 520 << 10
+	// stripedBytes is nearly a sender's full batch. A striped stream that brings so much has its backlog in other sockets.
+	stripedBytes = 200 << 10
 	// denseBatch is the number of packets from which a queue leaves its epoll set while it is served.
 	denseBatch = 16
-	// A batch is bulk if it has bulkBytes, or only TCP acknowledgements. A source
+	// A batch is bulk if it has bulkBytes and is not a crowd's, or has only TCP acknowledgements. A source
 	// is bulk from a score of bulkScore: such batches add one, and others take one off.
 	bulkBytes = 8 << 10
 	bulkScore = 8
+	// A crowd has at least crowdFlows. Its socket may give crowdBytes in a round: about as many packets as fill the queues' batch.
+	crowdFlows = 8
+	crowdBytes = 32 << 10
 )
 
 // source is a TUN queue or a socket.
@@ -46,10 +51,15 @@ type source struct {
 	limit    int // how many messages to read at once
 	tickets  uint64
 	arrivals arrivals
-	line     turn.Line[*batch]
+	// queuedFrames is Inbound.TookQueuedFrames of its last batch. The lock of coalescing guards ticksLeft.
+	queuedFrames atomic.Bool
+	ticksLeft    int
+	line         turn.Line[*batch]
 	// uncommitted counts the batches that are being read or are on their way, and committed is when the last datagram before those arrived.
 	uncommitted atomic.Int32
 	committed   atomic.Int64
+	// crowd says that its last batch was small exchanges of many flows. They are light, however many have gathered.
+	crowd atomic.Bool
 
 	_ [64]byte // keeps the next source off these cache lines
 }
@@ -59,6 +69,7 @@ type batch struct {
 	reader *udp.Reader
 	in     *plane.Inbound
 	from   *source
+	size   int
 	last   mono.Time // when its last datagram arrived
 }
 
@@ -107,6 +118,7 @@ func (w *worker) gather(s *source, now mono.Time) {
 		w.fail(fmt.Errorf("read from the device: %w", err))
 	}
 	s.packets = read.Packets
+	w.carried.add(load{bytes: read.Bytes, deviceCalls: read.Packets})
 	s.note(read.Bytes >= bulkBytes || read.Acks == read.Packets)
 	backlog := w.out.Full()
 	if !backlog && !s.lone {
@@ -129,7 +141,9 @@ func (w *worker) flush(now mono.Time) {
 	w.gathered = w.gathered[:0]
 }
 
-func (w *worker) receive(s *source) {
+// receive carries one batch of a socket. It keeps one that has a crowd's backlog and has given less
+// than quota bytes, and returns the rest of those. Otherwise it puts the socket back, and returns 0.
+func (w *worker) receive(s *source, quota int) int {
 	if w.batch == nil {
 		w.batch = w.takeBatch()
 	}
@@ -142,7 +156,7 @@ func (w *worker) receive(s *source) {
 	if len(messages) == 0 {
 		s.uncommitted.Add(-1)
 		w.release(s, false)
-		return
+		return 0
 	}
 	b.from, b.last = s, messages[len(messages)-1].Stamp
 	size := 1
@@ -150,24 +164,28 @@ func (w *worker) receive(s *source) {
 		size += len(messages[i].Data)
 		s.arrivals.note(&messages[i])
 	}
+	b.size = size
 	backlog, ticket := len(messages) == s.limit, s.tickets
 	if backlog {
 		s.limit *= 2 // and no more, as short messages may be followed by long ones, and touched slots stay resident
 	}
 	s.limit = max(2, min(s.limit, readSlots, readBytes*len(messages)/size))
 	s.tickets++
-	if size >= bulkBytes {
+	crowd := s.crowd.Load()
+	bulk := size >= bulkBytes && !crowd
+	if bulk {
 		s.note(true)
 	}
-	queued := s.arrivals.queued()
-	shared := !queued && w.share(s, backlog)
+	queued, slow := s.arrivals.queued(), s.arrivals.slow
+	kept := backlog && crowd && s.score < bulkScore && size < quota
+	shared := !queued && !kept && w.share(s, backlog || size >= stripedBytes && s.arrivals.striped())
 
 	now := mono.Now()
 	for i := range messages {
 		m := &messages[i]
 		b.in.Open(plane.GSOBatch{Data: m.Data, Segment: m.Segment, TOS: m.TOS}, plane.Path{Port: s.socket.Slot(), Local: m.To, Link: m.Link, Addr: m.From}, m.Stamp, now)
 	}
-	if !shared && size < bulkBytes {
+	if !shared && !bulk {
 		s.note(b.in.OnlyAcks())
 	}
 	w.batch = nil
@@ -176,16 +194,28 @@ func (w *worker) receive(s *source) {
 	}
 	s.line.Add(ticket, 1, b, w)
 	s.line.AwaitRoom(w)
-	if queued && !backlog {
-		w.coalesce(s)
-	} else if !shared {
+	switch {
+	case kept:
+		return quota - size
+	case shared:
+	case queued && !backlog:
+		w.coalesce(s, 1)
+	case slow && !backlog && s.queuedFrames.Load():
+		w.coalesce(s, relayedTicks)
+	default:
 		w.release(s, false)
 	}
+	return 0
 }
 
 // Serve finishes a batch whose turn has come.
 func (w *worker) Serve(b *batch) {
-	b.in.Commit(mono.Now())
+	acks := b.in.OnlyAcks()
+	delivered := b.in.Commit(mono.Now())
+	written := load{bytes: b.size, deviceCalls: delivered.Writes}
+	b.from.crowd.Store(written.scattered() && delivered.Flows() >= crowdFlows && !acks)
+	w.carried.add(written)
+	b.from.queuedFrames.Store(b.in.TookQueuedFrames())
 	b.from.committed.Store(int64(b.last))
 	b.from.uncommitted.Add(-1)
 	if w.batch == nil {

@@ -44,7 +44,7 @@ func TestADatagramIsUnreadUntilItIsCommitted(t *testing.T) {
 
 	s.tickets = 1 // so it waits behind another worker's batch
 	s.take()
-	w.receive(s)
+	w.receive(s, 0)
 	expect("in a worker's hands", empty, empty)
 
 	s.uncommitted.Add(1)

@@ -29,6 +29,7 @@ type worker struct {
 	batch *batch
 	// gathered is the queues whose packets are in out, and that have yet to be put back.
 	gathered []*source
+	carried  load // in this round
 	// brief says that its last sleep was shorter than linger, and sharer that it is counted in sharing.
 	brief, sharer bool
 	wake          chan struct{}
@@ -61,16 +62,28 @@ func (pl *pool) work() {
 		paired := w.round(ready, start)
 		end := mono.Now()
 		took := end.Sub(start)
-		w.cpuBudget.note(took, end)
+		w.cpuBudget.note(took-w.carried.allowedTime(), end)
 		if paired {
 			busySince = end
 		}
-		// Sources with little each are taken many at a time, to share system calls and sends.
-		if took > roundTime {
-			width = max(1, width/2)
-		} else if len(ready) == width && took < roundTime/2 {
-			width = min(maxRound, 2*width)
-		}
+		width = w.nextWidth(width, len(ready), took, end)
+	}
+}
+
+// nextWidth returns how many sources to take, after a round that served so many. Sources with little each are taken many at a time,
+// to share system calls and sends. A narrower round only leaves some to other workers. So one that is alone with a scattered load
+// takes them all, and the cost of a packet falls as that load rises. See journal/gateway-flows.md.
+func (w *worker) nextWidth(width, served int, took time.Duration, now mono.Time) int {
+	alone := w.pool == w.light && w.active.Load() == 1 && (took < saturated || !w.mayCall(now))
+	switch {
+	case alone && w.carried.scattered():
+		return maxRound
+	case took > roundTime:
+		return max(1, width/2)
+	case served == width && took < roundTime/2:
+		return min(maxRound, 2*width)
+	default:
+		return width
 	}
 }
 
@@ -110,6 +123,7 @@ func (w *worker) sleep(events []unix.EpollEvent) []unix.EpollEvent {
 // round gives each source that is due one batch. The queues' packets share their sends.
 // It reports whether one of the sources had another worker already.
 func (w *worker) round(ready []unix.EpollEvent, now mono.Time) (paired bool) {
+	w.carried = load{}
 	if i := slices.IndexFunc(ready, func(e unix.EpollEvent) bool { return e.Fd == timerID }); i >= 0 {
 		w.tick()
 		ready = slices.Delete(ready, i, i+1)
@@ -132,7 +146,9 @@ func (w *worker) round(ready []unix.EpollEvent, now mono.Time) (paired bool) {
 	for _, e := range ready {
 		if s := w.sources[e.Fd]; s.queue == nil {
 			w.take(s)
-			w.receive(s)
+			for quota := crowdBytes; quota > 0; {
+				quota = w.receive(s, quota)
+			}
 		}
 	}
 	for _, e := range ready {

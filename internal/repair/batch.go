@@ -14,6 +14,8 @@ type Burst struct {
 	ECN          uint8
 	// Asks says that the last datagram is to ask for an acknowledgement.
 	Asks bool
+	// Hint is wire.ChunkQueued, wire.ChunkStriped or 0.
+	Hint wire.ChunkHeader
 }
 
 func (b *Burst) end() uint64 { return b.Offset + uint64(b.Size) }

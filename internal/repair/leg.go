@@ -25,6 +25,8 @@ type Leg struct {
 	// turns has the streams that may have something to send. The first has had served bytes of its turn.
 	turns  fifo[*subflow]
 	served int
+	// favoured is by how many bytes young streams are ahead of the others.
+	favoured int
 	// held has those that wait for their Hold or their quota, or for its silence to end.
 	held []*subflow
 	// unasked is how many bytes have left since one asked for an acknowledgement.
@@ -57,7 +59,9 @@ func (l *Leg) InFlight() int { return l.inFlight }
 func (l *Leg) enlist(sub *subflow) {
 	if !sub.listed {
 		sub.listed = true
-		l.turns.push(sub)
+		if l.turns.push(sub); l.favours(sub) {
+			l.promote(0)
+		}
 	}
 }
 
@@ -154,7 +158,7 @@ func (l *Leg) fill(b *Batch, mtu int, now mono.Time) (next mono.Time) {
 			l.launch(burst, now)
 			sub.taken += burst.Size
 			if l.served >= quantum || l.turns.len() == 1 {
-				l.turns.push(l.endTurn())
+				l.requeue()
 			}
 		case ripe != mono.Never:
 			l.held, next = append(l.held, l.endTurn()), min(next, ripe)
@@ -175,6 +179,7 @@ func (l *Leg) launch(burst *Burst, now mono.Time) {
 		l.together = 0
 	}
 	l.served, l.unasked, l.inFlight = l.served+burst.Size, l.unasked+burst.Size, l.inFlight+burst.Size
+	l.chargeFavour(burst)
 	if burst.Asks || l.unasked >= l.Window.AckEvery() {
 		burst.Asks, l.unasked = true, 0
 	}

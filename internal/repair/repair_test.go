@@ -87,6 +87,24 @@ func TestStreamsShareALegByBytesWhateverTheirPackets(t *testing.T) {
 	}
 }
 
+func TestOnlyBytesThatHaveWaitedSayThatAQueueStands(t *testing.T) {
+	for waited, want := range map[time.Duration]bool{ms / 2: false, 2 * ms: true} {
+		l := newLink()
+		l.stream(1, 1, 3000)
+		if got := l.send(waited)[0].Hint == wire.ChunkQueued; got != want {
+			t.Errorf("after %v, Queued is %v", waited, got)
+		}
+	}
+}
+
+func TestAStripedStreamSaysSoHoweverLongItHasWaited(t *testing.T) {
+	l, other := newLink(), newLink()
+	l.stream(1, 1, 3000).Use([]Subflow{{Leg: &l.Leg}, {Leg: &other.Leg}}, l.now)
+	if got := l.send(2 * ms)[0].Hint; got != wire.ChunkStriped {
+		t.Errorf("its hint is %#x", got)
+	}
+}
+
 func TestGapIsWaitedAtOnceADatagramHasComeLate(t *testing.T) {
 	l := newLink()
 	for round, want := range []int{1, 0, 0} {

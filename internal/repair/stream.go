@@ -68,6 +68,8 @@ type Stream struct {
 	// subflows is never empty. None delays a packet by more than maxLag beyond the quickest path's delay.
 	subflows []*subflow
 	maxLag   time.Duration
+	// regrouped is when the last regroupTime ends.
+	regrouped mono.Time
 	// part is each subflow's of what was waiting after the last Push.
 	part int
 	// width is the longest that a chunk's header and body may be: as long as a packet of the flow has been.
@@ -242,11 +244,17 @@ func (s *Stream) take(b *Batch, sub *subflow, datagrams, stride int, now mono.Ti
 	if run.From == run.To {
 		return nil, mono.Never
 	}
-	if queued := s.from(run.From)[0].queued; queued > queuedBy {
+	queued := s.from(run.From)[0].queued
+	if queued > queuedBy {
 		return nil, queued.Add(sub.Hold)
 	}
 	burst := s.cut(b, run.From, min(run.To, run.From+limit), stride, queuedBy)
 	s.unsent.remove(burst.Offset, burst.end())
+	if len(s.subflows) > 1 { // to read it late would be to read it out of order, which costs a copy
+		burst.Hint = wire.ChunkStriped
+	} else if now.Sub(queued) > granularity || sub.Leg.Window.Queueing() {
+		burst.Hint = wire.ChunkQueued
+	}
 	return burst, now
 }
 
@@ -259,7 +267,7 @@ func (s *Stream) dequeue(sub *subflow, now mono.Time) {
 	if len(s.subflows) > 1 {
 		waited -= stripedQueue
 	}
-	signal := !r.Retry && s.queue.Signals(w, waited, len(r.bytes), s.waitingBytes, now)
+	signal := !r.Retry && now >= s.regrouped && s.queue.Signals(w, waited, len(r.bytes), s.waitingBytes, now)
 	stale := waited > w.MaxWait() && s.waitingBytes > 0 && (!r.Retry || waited > 2*Lifetime)
 	if stale || signal && r.ecn == packet.NotECT {
 		s.drop(r)

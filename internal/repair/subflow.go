@@ -20,6 +20,9 @@ const lagTolerance = 2 * time.Millisecond
 // stripedQueue is how much longer a queue a striped stream may keep. It feeds all its paths through TCP's cut, and some leg is always pausing.
 const stripedQueue = 10 * time.Millisecond
 
+// For regroupTime after a stream has gained or lost legs, more are likely to follow. Its queue does not slow TCP meanwhile, as CUBIC would take many seconds to fill them.
+const regroupTime = 750 * time.Millisecond
+
 // Subflow is a leg as one stream may use it.
 type Subflow struct {
 	Leg *Leg
@@ -57,6 +60,9 @@ func (s *Stream) Use(subflows []Subflow, now mono.Time) {
 	if to := subflows[0].Leg; s.on(to) == nil {
 		s.Move(s.first(), to, now)
 	}
+	if len(subflows) != len(s.subflows) {
+		s.regrouped = now.Add(regroupTime)
+	}
 	s.maxLag = 0
 	for i, want := range subflows {
 		at := slices.IndexFunc(s.subflows, func(sub *subflow) bool { return sub.Leg == want.Leg })
@@ -69,8 +75,21 @@ func (s *Stream) Use(subflows []Subflow, now mono.Time) {
 	for len(s.subflows) > len(subflows) {
 		s.Move(s.subflows[len(subflows)].Leg, s.first(), now)
 	}
-	if len(subflows) > 1 { // each may now have other bytes to take
-		s.resume(now)
+	if len(subflows) > 1 {
+		s.shareRTT()
+		s.resume(now) // each may now have other bytes to take
+	}
+}
+
+// shareRTT tells s's new legs what the others have measured. One that lost its whole first flight would otherwise stall them all for a long first timeout.
+func (s *Stream) shareRTT() {
+	measured := slices.IndexFunc(s.subflows, func(sub *subflow) bool { return sub.Leg.Window.Rate() > 0 })
+	if measured < 0 {
+		return
+	}
+	rtt, _ := s.subflows[measured].Leg.Window.RTT()
+	for _, sub := range s.subflows {
+		sub.Leg.Window.Expect(rtt + sub.Lag)
 	}
 }
 

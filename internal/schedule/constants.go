@@ -94,6 +94,8 @@ const (
 	calmRatio = 4
 	// siteMemory is the time constant of a site's capacity.
 	siteMemory = 2 * time.Second
+	// vacancyMemory is how long a path that was found empty is taken to stay so.
+	vacancyMemory = time.Second
 	// hope is how many times faster than the best lane a path is taken to be, if no burst bounds it.
 	hope = 2
 	// Turns are turnRTTs apart on average, and at least minTurn.

@@ -159,9 +159,15 @@ func (m *model) limited(lane int) bool { return m.lanes[lane].Full || m.long(m.o
 // long reports whether a wait stands out from the noise.
 func (m *model) long(wait time.Duration) bool { return wait > calmRatio*(m.noise+path.Resolution) }
 
-// full reports whether all the lanes beside the base are.
+// full reports whether half of the lanes beside the base are. Among many policers, some lane has always just moved, and has yet to meet its own.
 func (m *model) full() bool {
-	return !slices.ContainsFunc(m.lanes[1:], func(l Lane) bool { return !l.Full })
+	full := 0
+	for _, l := range m.lanes[1:] {
+		if l.Full {
+			full++
+		}
+	}
+	return 2*full >= len(m.lanes)-1
 }
 
 // calm returns the median wait of those of some candidates that are free, which is what jitter and other hosts account for.

@@ -35,6 +35,8 @@ type Lane struct {
 	Prompt bool
 	// Striped says that its transfers take other lanes too. A low Goodput is then no fault of the path, and another lane would add to theirs.
 	Striped bool
+	// Careful says that it has a slow flow, which a flapping path would cost more than a late move.
+	Careful bool
 }
 
 // throttled reports whether a policer holds l further below some rate than a few other flows could.
@@ -47,6 +49,8 @@ type Plan struct {
 	Relieved []int
 	// Validate is paths that a lane may soon want, which first need a full-size probe.
 	Validate []*path.Path
+	// ForBase, if set, is such a path for the base. It gains no goodput, so it must not use up what transfers need.
+	ForBase *path.Path
 	// Burst, if it has a path, prepares a move there. The caller tells Sent if it leaves.
 	Burst Burst
 	// Grow says that more lanes would fill more paths.
@@ -90,6 +94,7 @@ type Scheduler struct {
 	byPath        map[*path.Path]*candidate
 	trains        []train
 	trials        trials
+	vetting       vetting
 	// rtt and fastest are the rtt and prior of the last model, and site is the one at that round trip.
 	site    *site
 	rtt     time.Duration
@@ -118,8 +123,9 @@ type Scheduler struct {
 	// queued says that crowded lanes wait in queues. Most of them have lost data from time to time, from firstDrop to lastDrop.
 	queued              evidence
 	firstDrop, lastDrop mono.Time
-	// grewAt is the total goodput when lanes were last added.
-	grewAt float64
+	// grewAt is the total goodput when more lanes were last called for, and grewFrom how many there were. The caller may have added none.
+	grewAt   float64
+	grewFrom int
 }
 
 // Penalties returns how much worse than the best each lane is for a new flow, from 0 to 1. It leaves out
@@ -165,10 +171,16 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 		spare = slices.DeleteFunc(spare, func(c *candidate) bool { return slices.Contains(m.on, c) })
 	}
 	promising, rate := m.promising(spare)
+	if promising != nil && m.vacant(promising, rate) {
+		s.site.vacant = now
+	}
 	if turn && len(plan.Moves)+len(plan.Validate) == 0 {
 		if s.endTurn(now); promising != nil {
 			plan.Burst = s.prepare(m, promising, rate, size, stale)
 		}
+	}
+	if turn && s.vetting.until > now { // the lane that waits for it has not had its turn
+		s.trials.turn = min(s.trials.turn, s.vetting.until)
 	}
 
 	worths := make([]float64, len(s.candidates))
@@ -188,21 +200,22 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 	}
 	s.filled = s.loaded > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Answered == 0 || c.Stable(now) && m.free(c) })
 	plan.Grow = s.crowded(m, spare, stale) && len(spare) > 0 && s.grow(m, spare[0])
-	if c := s.quickest(m, spare); c != nil && !slices.Contains(ready, c) {
+	for _, c := range wanted {
+		if c.Validated <= stale {
+			plan.Validate = append(plan.Validate, c.Path)
+		}
+	}
+	if c := s.quickest(m, spare); c != nil && (!slices.Contains(ready, c) || !c.Proved(now)) {
 		wanted = append(wanted, c)
-	} else if c != nil && !c.Proved(now) {
-		plan.Validate = append(plan.Validate, c.Path)
+		if c.Validated <= stale || slices.Contains(ready, c) { // or else it awaits only its probation
+			plan.ForBase = c.Path
+		}
 	} else if c != nil {
 		s.baseMoved = pay(s.baseMoved, moveGap, now)
 		plan.Moves = append(plan.Moves, Move{0, c.Path, Quicker})
 	}
 	if s.wanted = wanted; promising != nil {
 		s.wanted = append(wanted, promising)
-	}
-	for _, c := range wanted {
-		if c.Validated <= stale {
-			plan.Validate = append(plan.Validate, c.Path)
-		}
 	}
 	return plan
 }
@@ -237,6 +250,10 @@ func (s *Scheduler) moves(m *model, ready []*candidate, turn bool) (moves []Move
 	lanes, ready := slices.Clone(m.loaded), slices.Clone(ready)
 	// A trial is judged by the rates that follow it, so only one lane in lanesPerTrial makes one.
 	for move, ok := s.bestMove(m, lanes, ready, turn); ok; move, ok = s.bestMove(m, lanes, ready, turn && (len(moves)+len(probe))*lanesPerTrial < s.loaded) {
+		lanes = slices.DeleteFunc(lanes, func(i int) bool { return i == move.Lane })
+		if move, ok = s.vetted(m, move, ready, turn); !ok {
+			continue
+		}
 		if move.To.Proved(m.now) {
 			moves = append(moves, move)
 			s.apply(m, move)
@@ -244,10 +261,9 @@ func (s *Scheduler) moves(m *model, ready []*candidate, turn bool) (moves []Move
 			probe = append(probe, move.To)
 		}
 		ready = slices.DeleteFunc(ready, func(c *candidate) bool { return c.Path == move.To })
-		lanes = slices.DeleteFunc(lanes, func(i int) bool { return i == move.Lane })
 	}
 	if turn && moves == nil && probe == nil {
-		moves = m.exchange(lanes)
+		moves = m.exchange(slices.DeleteFunc(lanes, func(i int) bool { return m.lanes[i].Careful }))
 		if probe = unproved(moves, m.now); probe != nil {
 			return nil, probe
 		}
@@ -366,10 +382,10 @@ func (s *Scheduler) crowded(m *model, spare []*candidate, stale mono.Time) bool 
 func (s *Scheduler) grow(m *model, best *candidate) bool {
 	apart := !best.Delay.Standing() && !slices.ContainsFunc(m.on[1:], func(c *candidate) bool { return best.scores[c.slot] > overtakenScore })
 	delayed := s.deepest > path.Granularity && best.RTT.Smoothed-m.rtt > s.deepest/2
-	if !m.free(best) || !apart && !(m.settled && m.full() && !delayed && m.goodput() > price*s.grewAt) {
+	if !m.free(best) || !apart && !(m.settled && m.full() && !delayed && (len(m.lanes) <= s.grewFrom || m.goodput() > price*s.grewAt)) {
 		return false
 	}
-	s.grewAt = m.goodput()
+	s.grewAt, s.grewFrom = max(s.grewAt, m.goodput()), len(m.lanes)
 	return true
 }
 

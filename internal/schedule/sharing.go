@@ -93,6 +93,9 @@ func (s *Scheduler) Probation(now mono.Time) (paths []*path.Path) {
 			paths, s.asked = append(paths, c.Path), now
 		}
 	}
+	if s.vetting.underWay(now) && !slices.Contains(paths, s.vetting.Path) {
+		paths, s.asked = append(paths, s.vetting.Path), now
+	}
 	return paths
 }
 

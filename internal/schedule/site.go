@@ -19,6 +19,8 @@ type site struct {
 	// Looks for a faster path have cost so many probes since capacity last rose, and vain counts those beyond the free ones. The next may be at look.
 	probes, vain int
 	look         mono.Time
+	// vacant is when a lane was last held back beside an empty path that would carry more.
+	vacant mono.Time
 }
 
 // at returns the site at a round trip. Each is 4 times as far as the last.
@@ -28,6 +30,12 @@ func (s *Sites) at(rtt time.Duration, now mono.Time) *site {
 		*found = site{}
 	}
 	return found
+}
+
+// Hopeful reports whether a lane of some goodput could gain by a path that any of the host's tunnels has just found empty.
+func (s *Scheduler) Hopeful(goodput float64, now mono.Time) bool {
+	site := s.sites.at(s.rtt, now)
+	return price*goodput < site.capacity && now.Sub(site.vacant) < vacancyMemory
 }
 
 // carried takes a lane's goodput.

@@ -116,6 +116,11 @@ func (m *model) promising(spare []*candidate) (best *candidate, rate float64) {
 	return best, rate
 }
 
+// vacant reports whether a promising path would carry more than a rate. One that was first probed in a queue only looks calm.
+func (m *model) vacant(c *candidate, rate float64) bool {
+	return m.worth(c, 1, 0) > price*rate && max(c.RTT.Latest, c.RTT.Smoothed)-m.rtt < path.StandingQueue
+}
+
 // prepare returns what must be sent on a promising path before a lane of some goodput may move there. If a lane has been
 // known to do better, that is one probe of some size, unless one has passed since stale. If not, it is a look at whether the path is faster than any yet.
 func (s *Scheduler) prepare(m *model, c *candidate, rate float64, size int, stale mono.Time) Burst {

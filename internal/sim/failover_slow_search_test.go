@@ -46,6 +46,30 @@ func TestPathsThatDieBeforeASlowNebulaAnswersATestAreLeft(t *testing.T) {
 	})
 }
 
+// Every round trip that the tunnel has seen was in a crowd. The last flow is as sparse as TCP's SYNs.
+func TestSlowFirstContactWithNebulaIsForgotten(t *testing.T) {
+	for _, wait := range []time.Duration{600 * ms, 1300 * ms} {
+		t.Run(fmt.Sprint(wait), func(t *testing.T) {
+			withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+				s.Net.SetAll(sim.Link{Delay: wait / 2})
+				s.introduce(ours, nebula)
+				calls := s.AddFlow(ours, nebula, 200*ms, 100)
+				s.resume(promise, []*sim.Flow{calls})
+				answers := s.AddFlow(nebula, ours, 200*ms, 100)
+				s.run(wait + s.upTo(wait))
+				calls.Stop()
+				s.run(wait / 2)
+				answers.Stop()
+				s.run(5 * second)
+				s.Net.SetAll(sim.Link{Delay: 20 * ms})
+				s.run(25 * second)
+				s.killPaths(ours, nebula, 1)
+				s.resume(promise, []*sim.Flow{s.AddFlow(ours, nebula, second, 100)})
+			})
+		})
+	}
+}
+
 // Noticing the fault, each round of the search and the validation take a round trip or more each.
 func TestLongPathIsLeftInTime(t *testing.T) {
 	for trip, dead := range map[time.Duration]int{300 * ms: 7, 750 * ms: 1} {

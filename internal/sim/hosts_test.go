@@ -121,7 +121,11 @@ func TestIdleTunnelSendsOnlyPunches(t *testing.T) {
 		s.run(100 * second)
 		s.want(len(punches) == paths && punches[sim.ListenPort] > 0, "the punches by port are %v", punches)
 		for port, n := range punches {
-			s.want(n >= 18 && n <= 20, "%d punches from port %d in 100 s", n, port)
+			most := 10
+			if port == sim.ListenPort {
+				most = 20
+			}
+			s.want(n >= most*9/10 && n <= most, "%d punches from port %d in 100 s", n, port)
 		}
 		s.check(sim.Agree(a, b))
 	})

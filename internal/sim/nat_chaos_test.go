@@ -1,7 +1,9 @@
 package sim_test
 
 import (
+	"cmp"
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -78,6 +80,42 @@ func TestLightStreamIntoANATFindsTheLastPath(t *testing.T) {
 		s.killAllButOne(server, client)
 		s.run(2 * promise)
 		knownbug.Sometimes(s, "nat-and-most-paths-dead", overdue(flow))
+	})
+}
+
+// lateSessionsOnly has a stream into a NAT outlive a fault that spares few of the sessions which the client then opens.
+// They are numbered from 1, and the two functions say in which of them each direction works.
+func (s scene) lateSessionsOnly(kind sim.NATKind, ration int, out, back func(session int) bool) {
+	server, client := s.AddHost("server"), s.AddHost("client")
+	client.Knows(server)
+	s.shelter(client, kind)
+	client.Config.Lanes.NAT.Sessions = ration
+	s.introduce(client, server)
+	flow := s.AddFlow(server, client, 50*ms, 1200)
+	s.run(3 * second)
+	sessions := map[[2]netip.AddrPort]int{}
+	s.Net.Tap = func(d sim.Datagram) bool {
+		if d.To.Addr() == client.Public {
+			return back(sessions[[2]netip.AddrPort{d.To, d.From}])
+		}
+		ends := [2]netip.AddrPort{d.From, d.To}
+		sessions[ends] = cmp.Or(sessions[ends], len(sessions)+1)
+		return out(sessions[ends])
+	}
+	s.run(2 * promise)
+	s.check(overdue(flow))
+}
+
+func TestServerTriesAllThePortsOfASearchFromANATThatKeepsThem(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		s.lateSessionsOnly(sim.PreservingNAT, 48, func(n int) bool { return n%8 == 0 }, func(n int) bool { return n == 35 })
+	})
+}
+
+func TestSearchIsWiderWhereTheNATHasRoom(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		late := func(n int) bool { return n == 350 }
+		s.lateSessionsOnly(sim.RandomNAT, 1024, late, late)
 	})
 }
 

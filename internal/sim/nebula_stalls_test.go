@@ -24,15 +24,20 @@ func tcpOverdue(transfers ...*sim.Transfer) error {
 	return nil
 }
 
-// overdueAfterAnOutage cuts a transfer off for a time. TCP's fifth retry is 6.5 s into that, and the sixth 13 s.
-func (s scene) overdueAfterAnOutage(from, to *sim.Host, outage time.Duration) error {
+// overdueAfterAnOutage cuts a transfer off for a time, and then until its last retry has some age.
+// TCP's fifth retry is about 6.5 s into that, and the sixth 13 s. A wait for a window puts them off.
+func (s scene) overdueAfterAnOutage(from, to *sim.Host, outage, age time.Duration) error {
 	s.Net.SetAll(sim.Link{Rate: 10e6, Delay: ms, Queue: 5 * ms})
 	s.startAll()
 	tr := s.AddTransfer(from, to, sim.TransferOptions{})
 	s.run(2 * second)
 	s.check(tcpOverdue(tr))
 	s.Net.Tap = func(sim.Datagram) bool { return false }
-	s.run(outage)
+	for end, retries := s.Elapsed()+outage, tr.Sender.Timeouts; s.Elapsed() < end; s.run(10 * ms) {
+		if tr.Sender.Timeouts > retries {
+			end, retries = max(end, s.Elapsed()+age), tr.Sender.Timeouts
+		}
+	}
 	s.Net.Tap = nil
 	tr.Stall()
 	s.run(3 * promise)
@@ -44,24 +49,20 @@ func (s scene) overdueAfterAnOutage(from, to *sim.Host, outage time.Duration) er
 
 func TestTransferFromNebulaResumesInTimeAfterAnOutage(t *testing.T) {
 	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
-		knownbug.Always(s, "slow-after-an-outage", s.overdueAfterAnOutage(nebula, ours, 7*second))
+		knownbug.Always(s, "slow-after-an-outage", s.overdueAfterAnOutage(nebula, ours, 7*second, 0))
 	})
 }
 
 func TestTransferToNebulaResumesInTimeAfterAnOutage(t *testing.T) {
 	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
-		s.check(s.overdueAfterAnOutage(ours, nebula, 7*second))
+		s.check(s.overdueAfterAnOutage(ours, nebula, 7*second, 0))
 	})
 }
 
 // The fifth retry is by then too old to be sent again.
 func TestTransferResumesInTimeAfterALongerOutage(t *testing.T) {
 	eachPair(t, func(s scene, ours, peer *sim.Host) {
-		expect := knownbug.Always
-		if !peer.Nebula { // the wait for a window lengthens TCP's timeout, so that the retry may be young enough
-			expect = knownbug.Sometimes
-		}
-		expect(s, "slow-after-an-outage", s.overdueAfterAnOutage(ours, peer, 9500*ms))
+		knownbug.Always(s, "slow-after-an-outage", s.overdueAfterAnOutage(ours, peer, 9500*ms, 2600*ms))
 	})
 }
 

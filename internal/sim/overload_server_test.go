@@ -56,6 +56,22 @@ func TestBusyServerFillsItsPathsWithLittleControl(t *testing.T) {
 	})
 }
 
+// By hashing alone, 30 transfers would leave about 12 of the 32 paths empty.
+func TestBusyServersClientsTakeEmptyPaths(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		s.Net.Links = make([]sim.Link, 32)
+		_, transfers := s.busyServer(30)
+		rate := s.controlRate(3 * second)
+		taken := map[int]bool{}
+		for _, transfer := range transfers {
+			out, _ := transfer.Links()
+			taken[out] = true
+		}
+		s.Logf("%d paths are taken, with %d control datagrams a second", len(taken), rate)
+		s.want(len(taken) >= 27, "30 transfers are on %d paths", len(taken))
+	})
+}
+
 func TestBusyServersClientsLeaveFaultyPaths(t *testing.T) {
 	for name, fault := range map[string]func(*sim.Link){
 		"dead":   func(l *sim.Link) { l.Dead = true },

@@ -57,7 +57,7 @@ func TestStripingIsSwitchedByAReloadAtTheSender(t *testing.T) {
 			a.Reload()
 			s.run(5 * second)
 			filled := s.pathsFilled(second, tr)
-			s.want(filled > 3 == on && filled < 1 != on, "with lanes.stripe %t, one transfer filled %.1f paths", on, filled)
+			s.want(filled > 5 == on && filled < 1 != on, "with lanes.stripe %t, one transfer filled %.1f paths", on, filled)
 		}
 	})
 }
@@ -91,7 +91,7 @@ func TestTransfersKeepToOneLaneWhereStripingGainsNothing(t *testing.T) {
 				}
 				s.run(2 * second)
 				share := s.pinnedShare(12*second, a, b, c.transfers)
-				s.want(share > 1.0/3, "they did so for %.0f%% of the time", 100*share)
+				s.want(share > 0.5, "they did so for %.0f%% of the time", 100*share)
 			})
 		})
 	}

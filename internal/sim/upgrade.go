@@ -11,7 +11,7 @@ import (
 // Save ends the daemon as an upgrade does, and returns its sessions. It is nil if the daemon is not Running.
 func (h *Host) Save() (state *handover.State) {
 	if h.Running() {
-		h.Do(func(m *mesh.Mesh, now mono.Time) { state = m.Save(now) })
+		h.Do(func(m *mesh.Mesh, now mono.Time) { state = m.Save(now).Whole() })
 		h.Kill()
 		h.closes = nil // which a successor does not read
 	}

@@ -23,8 +23,12 @@ const (
 	settleRTTs, minSettle = 5, 200 * time.Millisecond
 	// A trial's verdict stands for a time between these, which grows each time that it is the same.
 	minTerm, maxTerm = 5 * time.Second, 2 * time.Minute
+	// Behind policers, a trial that fails narrowly may only have met another host's burst, and is soon repeated. One that fails clearly is dear to repeat.
+	narrowTerm, clearTerm = minTerm / 4, 4 * minTerm
 	// keptShare of the goodput of the lanes that are left out must move to the rest. Of two equal policers, one lane gets half.
 	keptShare = 0.55
+	// Behind a policer, one lane that stays may lose swing of its goodput to its own cuts.
+	swing = 0.3
 	// If goodput rises by more than maxRise, the paths were not its limit before, and the trial shows nothing.
 	maxRise = 1.3
 )
@@ -42,6 +46,8 @@ type Lane struct {
 	Policed bool
 	// Limited says that its path has just delayed or lost its data.
 	Limited bool
+	// Idle says that it has nothing in flight, and nothing to send.
+	Idle bool
 }
 
 // Set is some lanes, by number.
@@ -77,6 +83,8 @@ type Policy struct {
 	needed, before float64
 	// due is when the trial ends, or else when the next may begin.
 	due mono.Time
+	// patience is until when a stall makes the trial begin again.
+	patience mono.Time
 
 	need    need
 	verdict verdict
@@ -96,17 +104,18 @@ type Policy struct {
 // Choose plans for lanes of about some round trip, which it reorders. queue tells whether probes find two of them in one queue.
 func (p *Policy) Choose(lanes []Lane, queue func(a, b int) bool, rtt time.Duration, now mono.Time) (plan Plan) {
 	if len(lanes) < 2 {
+		*p = Policy{}
 		return plan
 	}
 	var transfers int
 	for i, l := range lanes {
-		if transfers += l.Transfers; l.Policed {
+		if transfers += l.Transfers; l.Policed || p.blind { // one that is left out cannot show it
 			p.policed[l.Number] = now
 		}
 		lanes[i].Policed = now < p.policed[l.Number].Add(minTerm) && p.policed[l.Number] != 0
 	}
-	if p.needed == 0 && now >= p.lapses {
-		p.blind = false
+	if p.blind && p.needed == 0 && now >= p.lapses {
+		p.out, p.blind = Set{}, false
 	}
 	count := len(lanes)
 	lanes, returned := p.inUse(lanes, queue)
@@ -115,13 +124,17 @@ func (p *Policy) Choose(lanes []Lane, queue func(a, b int) bool, rtt time.Durati
 		p.crowded, p.count = now, count
 	}
 	switch settle := max(minSettle, settleRTTs*rtt); {
-	case p.needed > 0 && (returned || now >= p.due && goodput < p.needed || p.due.Sub(now) < settle/2 && goodput < p.needed/2):
-		p.conclude(apart, now)
-		p.out, p.blind, p.due = p.wasOut, false, p.lapses
+	case p.needed > 0 && p.blind && now < p.patience && !slices.ContainsFunc(lanes, func(l Lane) bool { return !l.Idle }):
+		p.due = now.Add(settle) // TCP is waiting for what the lanes that were left out have lost
+		p.meter.start(lanes, now)
+	case p.needed > 0 && !returned && p.due.Sub(now) < settle/2 && goodput < p.needed/2:
+		p.undo(clearTerm, now)
+	case p.needed > 0 && (returned || now >= p.due && goodput < p.needed):
+		p.undo(narrowTerm, now)
 	case p.needed > 0 && now >= p.due && p.blind && goodput > maxRise*p.before:
 		p.out, p.blind, p.needed, p.due = p.wasOut, false, 0, 0
 	case p.needed > 0 && now >= p.due:
-		p.conclude(shared, now)
+		p.conclude(shared, minTerm, now)
 	case p.needed > 0 && p.due.Sub(now) > settle*3/4: // a policer's bucket lets the first burst through
 		p.meter.start(lanes, now)
 	case p.needed > 0:
@@ -129,13 +142,8 @@ func (p *Policy) Choose(lanes []Lane, queue func(a, b int) bool, rtt time.Durati
 		p.meter.start(lanes, now)
 		p.due = max(p.due, now.Add(2*settle)) // the scheduler may part the next two by then
 	case now >= p.due:
-		p.wasOut = p.out
-		for _, m := range merges {
-			p.out[m.From], p.blind = true, p.blind || !queue(m.From, m.To)
-		}
-		moved := p.meter.rate(slices.DeleteFunc(slices.Clone(lanes), func(l Lane) bool { return !p.out[l.Number] }), now)
-		plan.Merges, p.before, p.needed, p.due = merges, goodput, max(1, goodput-(1-keptShare)*moved), now.Add(settle)
-		p.meter.start(lanes, now)
+		plan.Merges = merges
+		p.begin(lanes, merges, queue, settle, now)
 	}
 	limited := transfers == 0 || slices.ContainsFunc(lanes, func(l Lane) bool { return l.Limited }) // a new transfer starts out striped
 	if p.need.judge(limited, now) && len(lanes)-len(plan.Merges) > max(transfers, 1) {
@@ -144,6 +152,22 @@ func (p *Policy) Choose(lanes []Lane, queue func(a, b int) bool, rtt time.Durati
 		}
 	}
 	return plan
+}
+
+// begin starts a trial of some length, which leaves out the lanes that are merged into others.
+func (p *Policy) begin(lanes []Lane, merges []Merge, queue func(a, b int) bool, length time.Duration, now mono.Time) {
+	p.wasOut = p.out
+	for _, m := range merges {
+		p.out[m.From], p.blind = true, p.blind || !queue(m.From, m.To)
+	}
+	p.before = p.meter.rate(lanes, now)
+	moved := p.meter.rate(slices.DeleteFunc(slices.Clone(lanes), func(l Lane) bool { return !p.out[l.Number] }), now)
+	margin := (1 - keptShare) * moved
+	if p.blind {
+		margin = max(margin, swing*p.before/float64(len(lanes)-len(merges)))
+	}
+	p.needed, p.due, p.patience = max(1, p.before-margin), now.Add(length), now.Add(2*length)
+	p.meter.start(lanes, now)
 }
 
 // inUse returns the lanes that are neither too long nor left out, those with transfers first. It lets back
@@ -198,9 +222,18 @@ func suspects(lanes []Lane, queue func(a, b int) bool) (merges []Merge) {
 	return merges
 }
 
-func (p *Policy) conclude(v verdict, now mono.Time) {
-	if p.term = min(4*p.term, maxTerm); v != p.verdict {
-		p.term = minTerm
+// undo ends a trial that has cost goodput. If that was blind, the verdict stands for at least some term.
+func (p *Policy) undo(term time.Duration, now mono.Time) {
+	if !p.blind {
+		term = minTerm
+	}
+	p.conclude(apart, term, now)
+	p.out, p.blind, p.due = p.wasOut, false, p.lapses
+}
+
+func (p *Policy) conclude(v verdict, least time.Duration, now mono.Time) {
+	if p.term = min(max(4*p.term, least), maxTerm); v != p.verdict {
+		p.term = least
 	}
 	p.verdict, p.lapses, p.needed = v, now.Add(p.term), 0
 }

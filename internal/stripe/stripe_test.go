@@ -17,6 +17,8 @@ type network struct {
 	alike bool
 	// roomy makes the hosts the limit, and no path.
 	roomy bool
+	// stalls makes TCP send nothing for 150 ms, each time that lanes are left out.
+	stalls bool
 }
 
 // run returns how many lanes were striped over for most of a minute, and the mean share of the bottlenecks that were used.
@@ -24,14 +26,18 @@ func (n network) run() (usual int, filled float64) {
 	const lanes, steps = 8, 6000
 	var p Policy
 	var sent [1 + lanes]uint64
+	var stalled time.Duration // until this step
 	var seen [1 + lanes]int
 	queue := func(a, b int) bool { return !n.policers && !n.roomy && (n.alike || a%n.bottlenecks == b%n.bottlenecks) }
 	for step := range time.Duration(steps) {
 		var all []Lane
 		for i := 1; i <= lanes; i++ {
-			all = append(all, Lane{Number: i, Transfers: min(1, n.transfers/i), Sent: 1 + sent[i], Policed: n.policers, Limited: !n.roomy})
+			all = append(all, Lane{Number: i, Transfers: min(1, n.transfers/i), Sent: 1 + sent[i], Policed: n.policers, Limited: !n.roomy, Idle: step < stalled})
 		}
 		plan := p.Choose(all, queue, 10*ms, mono.Start.Add(step*10*ms))
+		if n.stalls && plan.Merges != nil {
+			stalled = step + 15
+		}
 		users, striped := map[int][]int{}, 0
 		for i := 1; i <= lanes; i++ {
 			if plan.Striped[i] {
@@ -43,7 +49,9 @@ func (n network) run() (usual int, filled float64) {
 		}
 		for _, sharing := range users {
 			for _, i := range sharing {
-				sent[i] += uint64(840 / len(sharing))
+				if step >= stalled {
+					sent[i] += uint64(840 / len(sharing))
+				}
 			}
 		}
 		filled += float64(len(users)) / float64(n.bottlenecks) / steps
@@ -73,6 +81,12 @@ func TestOneLaneIsKeptForEachBottleneck(t *testing.T) {
 		if got, filled := n.run(); got != want || filled < 0.98 {
 			t.Errorf("%+v: %d lanes were striped over, want %d; they filled %.2f", n, got, want, filled)
 		}
+	}
+}
+
+func TestAStallIsNotTakenForASecondPolicer(t *testing.T) {
+	if got, _ := (network{bottlenecks: 1, transfers: 1, policers: true, stalls: true}).run(); got != 0 {
+		t.Errorf("%d lanes were striped over", got)
 	}
 }
 

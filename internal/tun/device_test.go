@@ -150,6 +150,19 @@ func TestARouteForTheWholeOverlayKeepsItsMTUThroughReloads(t *testing.T) {
 	}
 }
 
+func BenchmarkReloadOfManyRoutes(b *testing.B) {
+	nstest.Enter(b)
+	opts := options()
+	for i := range 10_000 {
+		opts.UnsafeRoutes = append(opts.UnsafeRoutes, config.UnsafeRoute{Prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{11, byte(i >> 8), byte(i)}), 24), Install: true})
+	}
+	for d := open(b, opts); b.Loop(); {
+		if err := d.Reconfigure(opts); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
 func TestDeviceInUse(t *testing.T) {
 	nstest.Enter(t)
 	opts := options()

@@ -90,5 +90,5 @@ func (d *Device) leadsElsewhere(r route) bool {
 		probe = probe.Next().Next() // past the network's own address, and the one that is most often ours
 	}
 	found, _ := d.netlink.RouteGetWithOptions(probe.AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})
-	return len(found) > 0 && r.is(found[0]) && found[0].LinkIndex != d.link.Attrs().Index
+	return len(found) > 0 && r.id() == idOf(found[0]) && found[0].LinkIndex != d.link.Attrs().Index
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -24,29 +23,45 @@ const (
 	routeProtocol = 76
 )
 
-// route is one entry of ours in the kernel's main table. The kernel tells
-// entries apart by prefix and metric.
+// route is one entry of ours in the kernel's main table.
 type route struct {
 	prefix      netip.Prefix
 	metric, mtu int
 	source      netip.Addr // set only on the overlay's own networks
 }
 
-func (r route) is(entry netlink.Route) bool {
-	return r.prefix == toPrefix(entry) && r.metric == entry.Priority
+// routeID is what the kernel tells entries apart by.
+type routeID struct {
+	prefix netip.Prefix
+	metric int
+}
+
+func (r route) id() routeID { return routeID{r.prefix, r.metric} }
+
+func idOf(entry netlink.Route) routeID { return routeID{toPrefix(entry), entry.Priority} }
+
+// byID indexes a list. Of two that have one ID, the first counts.
+func byID[T any](list []T, id func(T) routeID) map[routeID]*T {
+	index := make(map[routeID]*T, len(list))
+	for i := len(list) - 1; i >= 0; i-- {
+		index[id(list[i])] = &list[i]
+	}
+	return index
 }
 
 // wantedRoutes lists one entry for each prefix and metric, with the last MTU that is given for it.
 func (d *Device) wantedRoutes(opts Options) []route {
 	var routes []route
+	places := map[routeID]int{}
 	add := func(r route, ipv6Metric int) {
 		if r.prefix.Addr().Is6() {
 			r.metric = cmp.Or(r.metric, ipv6Metric)
 		}
 		r.prefix, r.mtu = r.prefix.Masked(), cmp.Or(r.mtu, opts.MTU)
-		if i := slices.IndexFunc(routes, func(e route) bool { return e.prefix == r.prefix && e.metric == r.metric }); i >= 0 {
+		if i, ok := places[r.id()]; ok {
 			routes[i].mtu, routes[i].source = r.mtu, cmp.Or(r.source, routes[i].source)
 		} else {
+			places[r.id()] = len(routes)
 			routes = append(routes, r)
 		}
 	}
@@ -71,20 +86,20 @@ func (d *Device) setRoutes(opts Options) error {
 	// A listing that fails leaves a stale route until the next reload, which is no reason to refuse a start.
 	installed, _ := d.netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{LinkIndex: d.link.Attrs().Index}, netlink.RT_FILTER_OIF)
 	var errs []error
-	before := d.routes
+	before, present := byID(d.routes, route.id), byID(installed, idOf)
 	d.routes = d.wantedRoutes(opts)
 	for _, r := range d.routes {
 		entry, install := d.toNetlink(r), d.netlink.RouteReplace
-		if i := slices.IndexFunc(installed, r.is); slices.ContainsFunc(before, func(b route) bool { return b.is(*entry) }) &&
-			(i < 0 || installed[i].MTU == entry.MTU && installed[i].AdvMSS == entry.AdvMSS) {
+		if old := present[r.id()]; before[r.id()] != nil && (old == nil || old.MTU == entry.MTU && old.AdvMSS == entry.AdvMSS) {
 			install = d.netlink.RouteAdd
 		}
 		if err := install(entry); err != nil && !errors.Is(err, unix.EEXIST) {
 			errs = append(errs, fmt.Errorf("install route %s: %w", r.prefix, err))
 		}
 	}
+	wanted := byID(d.routes, route.id)
 	for _, entry := range installed {
-		if entry.Protocol != routeProtocol || slices.ContainsFunc(d.routes, func(r route) bool { return r.is(entry) }) {
+		if entry.Protocol != routeProtocol || wanted[idOf(entry)] != nil {
 			continue
 		}
 		stale := route{prefix: toPrefix(entry), metric: entry.Priority}

@@ -97,7 +97,7 @@ func Start(ctx context.Context, command []string, setup handover.Setup) (*Succes
 
 // Transfer hands over the sessions, and waits until the successor carries the traffic. After an
 // error the successor is dead, and state is empty if it may have used them.
-func (s *Successor) Transfer(state *handover.State) error {
+func (s *Successor) Transfer(state *handover.Saving) error {
 	limit := stepTimeout + time.Duration(len(state.Conntrack))*perConn
 	if state.DNS != nil {
 		s.line.outgoing = append(s.line.outgoing, state.DNS.FD)
@@ -105,13 +105,13 @@ func (s *Successor) Transfer(state *handover.State) error {
 	for _, socket := range state.SendSockets {
 		s.line.outgoing = append(s.line.outgoing, socket.FD)
 	}
-	if _, err := s.ask(handover.Message{Step: handover.StepState, State: state}, limit); err != nil {
+	if _, err := s.exchange(func() error { return s.stream.SendState(state) }, handover.StepRestored, limit); err != nil {
 		return err
 	}
 	if state.DNS != nil {
 		_ = unix.Close(state.DNS.FD) // the successor has its own copy, and a rebuild from here on binds the port anew
 	}
-	*state = handover.State{}
+	*state = handover.Saving{State: new(handover.State)}
 	if _, err := s.ask(handover.Message{Step: handover.StepGo}, limit); err != nil {
 		return err
 	}
@@ -121,10 +121,14 @@ func (s *Successor) Transfer(state *handover.State) error {
 
 // ask sends a step and reads the next. If that fails, it ends the successor.
 func (s *Successor) ask(m handover.Message, limit time.Duration) (handover.Message, error) {
+	return s.exchange(func() error { return s.stream.Send(m) }, m.Step+1, limit)
+}
+
+func (s *Successor) exchange(send func() error, next handover.Step, limit time.Duration) (handover.Message, error) {
 	_ = s.line.SetDeadline(time.Now().Add(limit))
 	// A successor that stops reading may still have said why.
-	_ = s.stream.Send(m)
-	answer, err := s.stream.Expect(m.Step + 1)
+	_ = send()
+	answer, err := s.stream.Expect(next)
 	if err == nil {
 		return answer, nil
 	}

@@ -10,7 +10,12 @@ func (c *Controller) Merge(from *Controller) {
 	}
 	c.size = min(c.size+from.rate*c.span(0), maxWindow)
 	c.rate, c.last, c.best = c.rate+from.rate, c.last+from.rate, c.best+from.rate
-	c.fair = newCubic(c.size)
+	// What the legs lost to each other is not the path's own loss. To go on ignoring as much would starve other hosts.
+	c.fair, c.background = newCubic(c.size), background{}
+	c.policer.queues = c.policer.queues && from.policer.queues
+	if from.unwarned() { // or else it would be cut twice as it found that out
+		c.state = policed
+	}
 }
 
 // Queueing reports whether the latest datagram to be timed had to wait on the path, if only behind its own burst.

@@ -18,7 +18,7 @@ const (
 	Datagram = 1400
 
 	initialWindow, minWindow, maxWindow = 64 * Datagram, 2 * Datagram, 1 << 29
-	// target is the queue that a full path is held at.
+	// target is the longest queue that a full path is held at.
 	target = 2 * time.Millisecond
 	// leastDepth is the shortest queue that delay can keep from overflowing.
 	leastDepth = target * 3 / 2
@@ -66,6 +66,8 @@ type Controller struct {
 	paced        mono.Time
 	// connections is as in SetConnections, and 0 stands for 1.
 	connections float64
+	// expected is as in Expect.
+	expected time.Duration
 
 	delays     delays
 	background background
@@ -104,11 +106,17 @@ func (c *Controller) weight() float64 { return cmp.Or(c.connections, 1) }
 
 // RTT returns the smoothed round trip and its mean deviation (RFC 9002, 5.3).
 func (c *Controller) RTT() (smoothed, variation time.Duration) {
+	if c.state == unmeasured && c.expected > 0 {
+		return c.expected, c.expected / 2
+	}
 	if c.state == unmeasured {
 		return max(initialRTT, c.delays.bare), initialRTT / 4
 	}
 	return c.delays.smoothed, c.delays.variation
 }
+
+// Expect gives a round trip that stands in until the first sample.
+func (c *Controller) Expect(rtt time.Duration) { c.expected = rtt }
 
 // Update takes what the peer has reported.
 func (c *Controller) Update(f Feedback, now mono.Time) {
@@ -172,6 +180,8 @@ func (c *Controller) endRound(now mono.Time) {
 		c.background.learn(r.total, r.calm)
 		if c.full {
 			c.steer(carried, used, now.Sub(r.began))
+		} else {
+			c.keepUp(used, now.Sub(r.began))
 		}
 	}
 	if c.state == transparent || c.starved() {

@@ -46,6 +46,14 @@ func TestALoneLegKeepsTheQueueShort(t *testing.T) {
 	}
 }
 
+// HyStart ends a new connection's slow start at a queue of 4 ms or more.
+func TestAFullLongPathLeavesRoomForSlowStart(t *testing.T) {
+	c := bottleneck.Case{Link: bottleneck.Link{Mbit: 100, RTT: 40 * time.Millisecond, Queue: 20 * time.Millisecond}}
+	if o := c.Run(controller, 1); o.Wait > 3500*time.Microsecond || o.Used < 98 {
+		t.Errorf("got %+v", o)
+	}
+}
+
 func TestNeitherSideOfASharedPathStarves(t *testing.T) {
 	for _, c := range bottleneck.Shared {
 		t.Run(c.Name, func(t *testing.T) {

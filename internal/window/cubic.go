@@ -9,7 +9,7 @@ const (
 	// beta is the share of its window that CUBIC keeps at a loss. That would leave a path with no queue idle, so there it is gentleBeta.
 	beta, gentleBeta = 0.7, 0.85
 	// Until its first loss Linux's CUBIC grows by 5% a round trip. A paced sender meets that loss later, so this takes less.
-	firstGrowth = 0.04
+	firstGrowth = 0.045
 	// policedGrowth is the share of TCP's growth that is taken where there is hardly a queue. TCP's bursts meet more of the overflows there.
 	policedGrowth = 0.6
 )

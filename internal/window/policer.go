@@ -28,11 +28,17 @@ func (p *policer) overflowed(now mono.Time) {
 
 func (p *policer) everOverflowed() bool { return p.overflows[1].at != 0 }
 
+// unwarned reports whether the leg keeps overflowing a limit that delay does not show. The small windows of a striped
+// connection mostly meet a policer while they compete. Other legs only pass through that state, and would be moved in vain.
+func (c *Controller) unwarned() bool {
+	return c.state >= policed || c.state == competing && c.weight() < 1 && c.overflowing > 0 && c.queue.depth < leastDepth
+}
+
 // Policed returns the bytes a second that a policer or a very short queue lets through, or 0 if that is not what holds the leg back.
 // A token bucket is empty at each overflow, so the mean since then is free of its bursts.
 func (c *Controller) Policed(now mono.Time) float64 {
 	from := c.policer.overflows[0]
-	if c.state < policed || c.policer.queues && c.policer.depth > 2*target || now <= from.at {
+	if !c.unwarned() || c.policer.queues && c.policer.depth > 2*target || now <= from.at {
 		return 0
 	}
 	return float64(c.policer.acked-from.acked) / now.Sub(from.at).Seconds()

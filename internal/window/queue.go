@@ -58,6 +58,8 @@ func (q *Queue) Signals(c *Controller, waited time.Duration, size, behind int, n
 	case c.PassedOn() > q.passed:
 		q.passed = c.PassedOn()
 		return true
+	case c.filling(): // a cut would end CUBIC's quick first growth, while the others' goes on
+		q.above = 0
 	case waited < allowed || behind == 0 || (waited+minSpan).Seconds()*c.rate < c.fair.size/2:
 		q.above = 0
 	case q.above == 0:

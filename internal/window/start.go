@@ -37,6 +37,6 @@ func (c *Controller) start(f Feedback, queue time.Duration) {
 	}
 	if fills := c.bursts.rate() * c.span(0); fills > 0 && c.allowed() >= fills {
 		c.size = max(fills, minWindow)
-		c.state, c.growth, c.fair = steady, minGrowth, newCubic(c.size)
+		c.state, c.growth, c.fair = steady, minGrowth, newCubic(max(c.size, float64(c.round.peak)))
 	}
 }

@@ -66,41 +66,63 @@ func (c *Controller) matchTCP(took, rtt time.Duration) {
 }
 
 // target returns the queue to hold. One that has lately overflowed must keep room for bursts, and for a round trip's growth.
+// A long path needs less to outlast the hosts' delays, and there a queue would end new connections' slow start too soon.
 func (c *Controller) target() time.Duration {
-	if c.overflowing == 0 {
-		return target
+	most := target * minSpan / max(c.delays.bare, minSpan)
+	if c.overflowing > 0 {
+		most = min(most, c.queue.depth/5)
 	}
-	return min(max(c.queue.depth/5, 2*noise), target)
+	return max(most, 2*noise)
 }
 
-// leastGrowth returns the share by which a window that may be at its path's rate grows in a round. A short queue must have room for it, however long the path.
-func (c *Controller) leastGrowth() float64 {
-	if !c.shortQueue() {
-		return minGrowth
+// filling reports whether others are filling a queue that has yet to overflow. In a deep one, the shares at the first overflow last for minutes.
+func (c *Controller) filling() bool { return c.contested() && !c.policer.everOverflowed() }
+
+// keepUp follows a round in which the window was not the limit. The connections inside fell behind the others while the leg
+// yielded, and can catch up only if the window has grown as the others' have.
+func (c *Controller) keepUp(used float64, took time.Duration) {
+	if rtt := max(c.delays.smoothed, noise); c.state == competing && c.filling() && used > c.size/3 {
+		c.matchTCP(min(took, 2*rtt), rtt)
+		c.size = max(c.size, c.fair.size)
 	}
-	return min(minGrowth, noise.Seconds()/c.span(0))
 }
+
+// leastGrowth returns the share by which a window that may be at its path's rate grows in a round. The queue shows it only
+// two rounds later, so it must add little to that, however long the path.
+func (c *Controller) leastGrowth() float64 { return min(minGrowth, noise.Seconds()/c.span(0)) }
 
 // followDelay moves the window toward the one that holds the queue at the target, after a round that used so much of it.
 func (c *Controller) followDelay(carried, used float64) {
 	// Each leg queues a little beyond its share of the target, and a small one relatively more, so that shares even out.
 	extra := math.Sqrt(c.weight()*c.size*Datagram) / 4
-	target, least, most := c.target(), c.leastGrowth(), c.growthLimit(used)
-	unhindered := c.size * (1 + c.growth)
+	q, target, least, most := &c.queue, c.target(), c.leastGrowth(), c.growthLimit(used)
+	step, unhindered := extra*least/minGrowth, c.size*(1+c.growth)
+	if c.shortQueue() { // growthLimit bounds it
+		step = extra
+	}
 	switch fits := carried*c.span(target) + extra; {
-	case c.queue.standing < target && c.queue.latest > target+c.queue.ripple: // it may have begun to stand
-		c.size = max(c.size+extra, min(fits, c.size*(1+least)))
-	case c.queue.standing < noise:
-		c.size = max(c.size*(1+c.growth)+extra, min(fits, c.size*(1+maxGrowth)))
+	case q.standing < target && q.latest > target+q.ripple: // it may have begun to stand
+		c.size = max(c.size+step, min(fits, c.size*(1+least)))
+	case q.standing < noise:
+		c.size = max(unhindered+step, min(fits, c.size*(1+maxGrowth)))
 		c.growth = min(c.growth*1.5, maxGrowth)
-	case c.queue.standing < target:
-		c.size, c.growth = max(c.size+extra, (c.size+fits)/2), least
+	case q.standing < target:
+		c.size, c.growth = max(c.size+step, (c.size+fits)/2), least
 	default:
-		c.size, c.growth = max(c.size/2, min(c.size+4*extra, fits)), least // with less, a noisy rate would wear a small window down
+		c.size, c.growth = max(c.size*c.leastKept(), min(c.size+4*extra, fits)), least // with less, a noisy rate would wear a small window down
 	}
 	if c.size = min(c.size, most); most < unhindered {
 		c.growth = least
 	}
+}
+
+// leastKept returns the share of the window that a standing queue leaves, however little the round carried.
+// A delay under the target may be a busy host's, and the round's rate only what TCP had to send.
+func (c *Controller) leastKept() float64 {
+	if c.shortQueue() || max(c.queue.standing, c.queue.latest) >= target {
+		return 0.5
+	}
+	return c.span(c.target()) / c.span(c.queue.standing)
 }
 
 // growthLimit returns the most that the window may be in the next round. Growth shows in the delay two rounds

@@ -20,6 +20,10 @@ const (
 	chunkAsks  = 1 << 63
 	// ChunkCarried says that the stream began on another tunnel. A receiver that does not know it may have known it once, and refuses it.
 	ChunkCarried ChunkHeader = 1 << 62
+	// ChunkQueued says that a queue stands before the stream's bottleneck, so a receiver that reads a little late does not slow it.
+	ChunkQueued ChunkHeader = 1 << 61
+	// ChunkStriped says that the stream takes other legs too.
+	ChunkStriped ChunkHeader = 1 << 60
 )
 
 // NewChunkHeader packs the fields that the methods below return.
@@ -39,6 +43,14 @@ func (c ChunkHeader) Asks() bool { return c&chunkAsks != 0 }
 // IsChunk reports whether a ChunkHeader follows h.
 func (h Header) IsChunk() bool {
 	return h.Type == TypeLaneData && h.Subtype.PayloadType() == PayloadChunk
+}
+
+// ClaimedChunkHeader returns that of a datagram which is not yet known to be authentic, or 0 if it has none.
+func ClaimedChunkHeader(datagram []byte) ChunkHeader {
+	if h, err := ParseHeader(datagram); err != nil || !h.IsChunk() || len(datagram) < h.ClearLen() {
+		return 0
+	}
+	return ChunkHeader(binary.BigEndian.Uint64(datagram[HeaderLen:]))
 }
 
 // IsAck reports whether h's body is an Ack.

@@ -53,3 +53,15 @@ Until then the checker keeps its exception.
 
 **Lane windows do not cure it.** With no freezes and no fault, that scene's UDP loses 0.23% with them and 0.34% without, of 160,000 datagrams. With freezes all three seeds still lose up to a third.
 Windows pace and repair only TCP transfers, and the burst after a thaw is mostly the UDP itself. To pace that would make light flows wait, so it was not built.
+
+## An attempt at the cause
+
+Every leg was later paced as a trial, UDP and frames included, with bursts of three full datagrams and room for 500 ms (`experiments/slow-flows/pace.patch`).
+
+| 12 seeds of that scene | Seeds that show the bug | Flows over the checker's limit |
+|---|---|---|
+| As it is | 12 | 43 |
+| Paced at about half a path's rate | 0 | 0 |
+
+**That confirms the first trace, but is no fix.** The rate was written in, and a leg with only light flows has no window from which to learn one. As built it caps every lane at 24 Mbit/s.
+Learning the rate was not tried. Nor would pacing help where other hosts fill the queue.

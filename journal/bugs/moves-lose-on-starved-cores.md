@@ -28,6 +28,10 @@ The median of `rpc-idle` went from 1.7 to 1.1 ms, with ranges that overlap, and 
 
 **Not fixed.** A longer wait would hold every flow whose old path has died. One of 900 ms in place of 200 was tried, with six labs on two cores: 19 directions of 48 still lost packets, against 27. [One other cause](move-before-the-epoch-is-known.md) of loss at a renewal was mended, and the losses went on after it.
 
+**An attempt at the cause** (`experiments/slow-flows/resend.patch`). Each leg kept its last 512 packets, and sent those that no report had covered again, wherever it now resends tails.
+In the test of a 600 ms stall, 3 seeds of 3 then dropped no straggler. But at least five tests of `internal/lanes` failed, all on the counts of loss: of 183 datagrams that the network dropped, 4 were counted.
+It also copies every packet under a lock, and does nothing at a move by choice, which is where the real losses are. It was not kept, nor run on real daemons.
+
 **A measure that failed.** The longest time by which a frame left a line late would have shown the stall itself. It read 997 ms in every run, starved or not, which is the cap on a frame's age less one path's delay. Some frame seems to have no stamp.
 
 **Test.** `TestOrderAcrossMoves` reports the loss as an expected failure, but only if the flow had a gap of over 250 ms and over a quarter of the lab's frames were late. Order is always required.

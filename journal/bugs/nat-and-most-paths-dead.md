@@ -22,4 +22,29 @@ The last row has since been built, for a host that knows that it is behind a NAT
 The server also tries the 16 ports as soon as the client says that it hears nothing, and not at its next round. Misses behind a NAT that keeps ports went from 11 of 60 to 8, which may be chance. Behind one that does not they stay at 24.
 There 99% would take 290 sessions, which no rationed gateway has.
 
-**Test.** `TestLightStreamIntoANATFindsTheLastPath`, an expected failure.
+## Mended where the NAT keeps ports, or has room
+
+"The rest is arithmetic" was wrong for a NAT that keeps ports. The two directions need not share a session, if the server knows which ports the client has opened.
+
+1. **A Hello names 40 ports from behind such a NAT**, and not 16. The client had opened them all along, so this takes no more sessions. da8302b tries the first 16.
+2. **A named port that answers is remembered.** The client's first answer can also report old data, which ends the server's search as a false alarm. The next search did not know the path. The new test found this, and it took the misses below from 8 to 4.
+3. **Behind a NAT that changes ports, the last two wide rounds each add up to 176 paths**, as far as `lanes.nat.sessions` exceeds 48. A quarter lead to the peer's listen port, and the rest to the ports that its Hello names, as a pool has only 128.
+
+These are stalls of over 3 s in 200 simulated runs, with those of over 30 s in brackets. Seven links of eight die, each direction hashes apart, and the stream has 20 datagrams a second, or 500 in the last row.
+
+| Stream | Keeps ports: before | Now | Random ports: before, and now by default | With 1,024 sessions |
+|---|---|---|---|---|
+| Into the NAT, no lighthouse | 14 (14) | 1 (1) | 58 (58) | 0 |
+| Into the NAT | 13 (2) | 0 | 80 (47) | 2 (0) |
+| Out of it | 6 (0) | 0 | 64 (17) | 0 |
+| Relayed, between two | 28 (19) | 3 (1) | 99 (65) | 0 |
+| The same, heavy | 13 (10) | 0 | 19 (12) | 1 (1) |
+
+With 1,024, a host held at most 393 sessions for one tunnel, and 631 in all. If the peer's firewall admits only `listen.port`, 128 paths are all there are, and by arithmetic one search in seven still misses.
+
+**The default stays at 48.** A client cannot tell this fault from a server's pause. If 900 clients behind one address each took 390 sessions for that, they would need five times the ports that it has.
+
+**Why a miss lasts.** A receiver whose search has ended sends only on its old path. A sender dials from the same ports each time, which keeps their sessions, and so their routes: one sent 246 handshakes in 15 s, and none by a new session.
+Two new sessions a second from the receiver ([the patch](../../experiments/relay-lanes/redraw-while-listening.patch)) took the first row's stalls of over 100 s from 58 to 20, and those of over 30 s to 53. It did nothing for relayed pairs, and spends the whole ration on a peer that has gone, so it was not kept.
+
+**Tests.** `TestServerTriesAllThePortsOfASearchFromANATThatKeepsThem` and `TestSearchIsWiderWhereTheNATHasRoom` failed before. `TestLightStreamIntoANATFindsTheLastPath` is still an expected failure.

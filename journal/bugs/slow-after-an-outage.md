@@ -20,3 +20,28 @@ A path that dies just after Nebula's pause (K24) is [another bug](pause-passes-f
 
 **Tests.** `TestTransferToNebulaResumesInTimeAfterAnOutage` holds the fix. `TestTransferFromNebulaResumesInTimeAfterAnOutage` and `TestTransferResumesInTimeAfterALongerOutage` are expected failures.
 `TestPromisesHoldInChaos` reports each such wait as an expected failure. UDP between Laneway hosts fails it after 15 s, and any flow after 60 s.
+
+## A pause becomes a round trip
+
+In [the recorder's seed 422862](../closing-check-5.md#again-after-3f0685a1), two transfers from a Laneway to a Nebula in a NAT never ended. The run kept every inner packet, and `ss -ti` at its end.
+
+| Time, s | What the record shows |
+|---|---|
+| 56.2 | The sender's daemon is paused. Acknowledgements wait in its socket |
+| 74.3 | It wakes and delivers them, so TCP measures a round trip of 18 s |
+| 74.8 to 75.0 | TCP resends what was lost. Short segments arrive and the retries do not. Four paths are dead then, and two more drop long packets |
+| 76.9 | A new tunnel is up, and others follow at the swap |
+| 90.0, 105.1 | Both connections' keepalives cross both ways, in 13 ms at most. Neither kernel has sent anything else since 75.0 |
+| 116.7 | The run ends. The two have smoothed round trips of 10.2 and 16.0 s, timeouts of 50.9 and 55.9 s with no back-off, and 9 and 14 s left on their timers |
+
+So the tunnel dropped nothing that was offered after 75.0 s, and the run ended before TCP's first retry. A scratch script then did the same to a sender on real daemons: a pause of 18 s, and then the loss of its long packets. Each ran once, to a Nebula 1.10.3.
+
+| Sender | Long packets are lost for | TCP's timeout | It resumed, after the pause |
+|---|---|---|---|
+| Laneway | No time | 0.2 s | At once |
+| Laneway | 2.7 s | 20 s | 2.9 s |
+| Laneway | 5 s | 20 s | 23.5 s |
+| Laneway, with `net.ipv4.tcp_rto_max_ms=3000` | 5 s | 3 s | 6.6 s |
+| Nebula | 2.7 s; 5 s | 48 s | 49 s; 50 s |
+
+Nothing was changed. To drop what has waited through a pause would add losses, and [a partition teaches TCP the same](../long-timeouts.md#wrong-guesses).

@@ -1,4 +1,4 @@
-# Open: a slow flow can land on a lossy path long after it has degraded
+# Partly open: a slow flow can land on a lossy path long after it has degraded
 
 **Found by** `TestSlowFlowsLeaveALossyPathAndStayOffIt`, which failed on 3 of 60 seeds beyond its own three, and on 6 of 60 in a later build. It follows [proving a path](../proving-paths.md).
 
@@ -32,8 +32,39 @@ That is about a fifth as often, by small counts. Those two were not traced, so t
 
 **Relayed flows** were invisible to both tests once a frame took 40 bytes and not 32, as they tell a flow by its length. They count again. In 128 faults one landed, and none was there after 2.5 s.
 By reading, a channel that is new at a hop does not wait for a proof, however old its flow. Making it wait gave no landing, but three of direct flows where there had been one. Such counts are chance, so it was not kept.
-In `TestPromisesHoldInChaos`, seed 51095075, a relay put a UDP flow's frames on a flapping path for 0.6 s, 3.3 s into the fault. That may be this bug, and was not traced.
 
-**It can fail CI.** A relay's frames landed on a flapping path for 0.6 s in [one run of nine](../closing-check-5.md#before-the-last-commits) of `TestPromisesHoldInChaos` on five cores.
+## Paths that flap
 
-**Test.** `TestNoSlowFlowLandsOnAPathThatHasLongBeenLossy`, an expected failure. A change to path control redraws its seed.
+A relay's frames landed on a flapping path for 0.6 s in [one run of nine](../closing-check-5.md#before-the-last-commits) of `TestPromisesHoldInChaos` on five cores.
+Its record shows them leaving a path that had just overflowed. The log's rate limit hid the reason, so **which of the causes below it was is not known**.
+
+A tap in the simulation then classed every landing (`experiments/slow-flows`). In 192 faults of each kind, none came after 2.5 s on a path that lost 30%, and five did on one that flapped quickly.
+Four of those stayed for 0.45 to 0.7 s, as in the failed run.
+
+| Cause | Fix |
+|---|---|
+| A lane moves by choice on a proof whose 13 probes leave at one instant, which any good spell passes. The path's probation may date from before the fault | A lane with a slow flow that nothing repairs moves only after a fresh probation of half a second (`schedule/vetting.go`), and changes places with no other |
+| A flow on a base that was dropping packets was excused from the proof | That is now only for TCP and streams |
+| At a hop, a relayed pair's light flows are one channel. A transfer that began among them made it fast, and fast flows do not wait | That channel waits at any rate |
+
+These runs have two paths of eight flapping, quickly or slowly, in 384 faults on 48 seeds, with the lab's queues of 80 KiB.
+
+| Build | Landings after 1 s | Of those, moves by choice of a lane that is not the base | Datagrams sent there after 3 s | Lost in all |
+|---|---|---|---|---|
+| Before | 26 | 14 | 565 | 71,106 |
+| The first two fixes | 18 | 0 | 310 | 75,579 |
+| Those, and a failover for loss beside a queue that spreads its run over 240 ms. Not kept | 21 | 0 | 512 | 81,042 |
+| All three fixes | 9 | 0 | 26 | 76,860 |
+| **Kept:** those, but a lane that already loses 10% does not wait | 9 | 0 | 160 | 74,991 |
+
+The variants were chosen on these seeds, and no fresh ones were run. Each total of losses has a standard error of about 4,000, so a cost of 5% is possible and not shown.
+No simulated landing broke the chaos checker's limit, before or after, so **the gain for CI is inferred**. `TestPromisesHoldInChaos` ran once with the fix, on three busy cores, and passed.
+
+**Also failed.** Slow flows waited on the base whenever their lane moved, which would have covered every kind of move. With queues of 5 ms, landings rose from 19 to 32 in 256 faults.
+The extra ones were flows that changed lane, probably as they filled the base and so were excused. It was not tried without the excuse.
+
+**What is left.** Four of the nine followed a verdict of loss on a path that was only full, as a failover's 36 probes also leave at once. Two were the base taking a quicker path, and three were changes of lane that were not traced.
+So this can still fail CI.
+
+**Tests.** `TestSlowFlowsLaneMovesByChoiceOnlyToAPathThatDoesNotFlap` failed 30 seeds of 30 before. It passes its own three, and 28 of those: in the other two the flow left for the base, and lost nothing.
+`TestOnlyUnrepairedFlowsThatMayBeSlowTakeNoRisk` holds the other two fixes. `TestNoSlowFlowLandsOnAPathThatHasLongBeenLossy` is still an expected failure. No other model has tried to break these fixes.

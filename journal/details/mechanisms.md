@@ -12,12 +12,13 @@ What GRO has joined goes to the socket of its first datagram. Data that so reach
 - **As few workers as keep up.** Waking a thread costs as much as sealing 64 kB. A worker that has been busy for 1.5 ms calls another, and all but
   the last stop when they find nothing due.
 - **What is due.** A source is due as soon as it has a packet. Only a lane whose datagrams come evenly, out of a standing queue, is left unread until the next tick of 0.8 ms.
-  This coalescing fills its batches, and ends once gaps appear or its rate falls.
+  This coalescing fills its batches, and ends once gaps appear or its rate falls. The end of a slow, relayed stream reads at [every second tick](../relay-capacity.md). A stream's sender [may ask for it](../queued-chunks.md) too.
 - **Other work.** Nothing spins under a CPU quota or while workers often lose their cores, and a spin yields at each step. On such cores a small host runs up to twice as many workers.
 - **Sizes.** A flow's consecutive super-packets are cut anew, to fill GSO batches, and the receiver takes such a batch as one. Unless the host forwards from the device, from Linux 6.3 an IPv4 flow's share a write of up to 256 KiB.
 - **Two pools.** Sources of bulk traffic and its acknowledgements have an epoll set and workers of their own, so light traffic never queues behind them.
 - **One flow, several cores.** While at most four workers are active, a source with a backlog goes back into the set as soon as it has been read. Two workers then run
-  the cipher side by side. The send, or the write to the device, goes through a `turn.Line`, which keeps the order. A worker spins briefly for its turn, and then leaves its batch to the other.
+  the cipher side by side. The send, or the write to the device, goes through a `turn.Line`, which keeps the order. A worker spins briefly for its turn, unless it has only a short batch to send, and then leaves its batch to the other.
+  A read of 200 KiB of a striped stream counts as a backlog.
 - **Many flows.** A worker takes up to 32 short queues at once, and their packets share its sends, sorted by length as far as each flow's order allows. The receiver joins a flow's short super-packets
   into one write, with PSH on its last segment.
 - **Without `CAP_BPF`** the device has one queue, because the kernel's own steering parts a flow from its fragments. Any number of workers share it.
@@ -77,7 +78,7 @@ Striped or not, a BBR transfer may wait before a lane that is under half as long
 Nothing tells a host which route a path takes, so `schedule` finds out which paths wait in one queue.
 
 1. **Placement** (`place`) runs on the sending threads. A flow that gets 24 KiB ahead of about 4 Mbit/s, or 200 packets ahead of 2,000 a second, is heavy, and takes the lane
-   with the least load. On long or full paths the rate is 16 times lower. Eight lanes open at the first heavy flow, when four flows begin together, or when light flows
+   with the least load. On long or full paths the rate is 16 times lower, and connections that begin together are heavy from their first full segment. Eight lanes open at the first heavy flow, when four flows begin together, or when light flows
    together pass 10 Mbit/s. They close 30 s after the last.
    A flow of small packets or of calls keeps to a quick lane instead.
 2. **Probe trains** follow bursts of data. A queue is first in, first out, so a probe that overtakes another took another queue. Two that leave within 0.3 ms and are delayed together probably took the same.
@@ -88,7 +89,7 @@ Nothing tells a host which route a path takes, so `schedule` finds out which pat
    In its turn a lane that waits far longer than on another path times a burst there, and moves if that is faster. Above 220 Mbit/s a burst cannot be timed, and the move is the test.
    Turns that gain nothing come less and less often, down to one a minute.
 5. **More lanes** open, up to 64 unless `lanes.count` is set, while some lanes have several transfers and a candidate is free. Their paths must also hold most of those lanes back:
-   by a queue for 160 ms, or by loss on every lane that recurs over 0.5 s with no path failing.
+   by a queue for 160 ms, or by loss on half the lanes that recurs over 0.5 s with no path failing.
 6. **The base** moves to the path with the least delay, so that light flows keep out of the transfers' queues. It first lets new transfers leave it, as BBR keeps the least round trip that it has seen.
 
 ## A path
@@ -101,7 +102,7 @@ Nothing tells a host which route a path takes, so `schedule` finds out which pat
 | Loss | Probes tell a degraded path from a full one. It is left if it loses 5% more than the best of the peer's other paths, and as a dead path is if it then stops answering. Links are compared by the loss over all their paths |
 | Path MTU | A lane moves after four full-size probes are lost in a row. If every path loses them, its MTU is found and packets are sliced to fit, unless plain loss could explain the result |
 | MTU of relay frames | A relayed tunnel fits its first hop. A hop that frames fill searches for a path MTU above its device's, and cuts a longer frame into pieces |
-| Hold-down | A failed path rests for 2 to 16 s. For a minute, any path must answer for half a second before a lane moves to it by choice |
+| Hold-down | A failed path rests for 2 to 16 s. A spare that was silent through one rest ends the next by answering. For a minute, any path must answer for half a second before a lane moves to it by choice |
 | Moves by choice | A path that was not validated in the last 2 s must answer 12 small probes and a full-size one. A steady flow of under 4 Mbit/s waits for that too, where it is or on the base, with the probes 20 ms apart |
 | NAT bindings | A lane into a NAT gets a keepalive every 10 s, until 30 s after the last data. One with no answer for 14 s is `idle`, and takes no flow until its path has answered or been replaced, which the next heavy flow sets off |
 | A sender that stays silent | The receiver keeps the tunnel, as it would not dial again. In case the NAT has a new mapping, it tests its own path each second, or once in 1/120 of the silence if that is longer. The lanes close after 30 s |
@@ -186,16 +187,16 @@ An overloaded peer is as silent as a dead path, and probes make it worse. A prob
 that is slow on every path loses none. All probing is paid from one budget for the host, in which failovers come first, then handshakes, then trains. Answers fill it for the first
 two, and 0.8% of acknowledged data for the last. A host that nothing answers falls to 16 kB/s. While more than 8 Nebula peers are silent, their searches stay narrow.
 One tunnel's failover shows the others that paths are dead. It pays for four searches, makes them wide for 10 s, and lets a crowd of light Nebula tunnels move without a trial.
-A peer that has said "later", or a Nebula that was slow to answer a handshake, is taken to be busy for four times as long as that took, up to 5 s. Its searches then try one or two ports every 700 ms. Toward Laneway only the first two rounds are so narrow, and they are 350 ms apart. Each test that a Nebula answers cuts the time left to four times its round trip.
+A peer that has said "later", or a Nebula that was slow to answer a handshake, is taken to be busy for four times as long as that took, up to 5 s. Its searches then try one or two ports every 700 ms. Toward Laneway only the first two rounds are so narrow, and they are 350 ms apart. The wait also stands for the peer's delay until its first report, and a "later" keeps a tunnel that has drawn a recv_error from searching. Each test that a Nebula answers cuts the time left to four times its round trip.
 
 A host with many peers asks them for less, by a delay in its reports (`lanes/load.go`, `lag.go` and `report_delay.go`). A tunnel that carries a fifth of the host's bytes counts as one of five, however many there are.
 
 | When | Then |
 |---|---|
-| 20 tunnels are busy | Each reports every 40 ms, rising to 200 at 100 tunnels. Lanes open one for each transfer, and the scheduler runs once in 2 to 18 s. Loss that all share is not probed. Under a round trip of 3 ms there are no streams |
+| 20 tunnels are busy | Each reports every 40 ms, rising to 200 at 100 tunnels. Lanes open one for each transfer, and the scheduler runs about once in 2 to 18 s, unless its transfer is slow and any tunnel has just found an empty path. Loss that all share is not probed. Under a round trip of 3 ms there are no streams |
 | 32 of them have lanes, or the peer has 40 busy | A single transfer stays on the base, unless `lanes.stripe` is set |
 | 128 are busy | There are no streams |
-| Many peers' control messages wait for over 30 ms, at either end | Timeouts grow by twice the excess, up to 700 ms |
+| Many peers' control messages wait for over 30 ms, at either end | Timeouts grow by twice the excess, up to 700 ms, also on tunnels that the host relays. At 700 ms a search tries only one or two other paths in a round |
 | A ping is answered | No report is sent, and the tunnel's driver is not stepped. The control goroutine hears of light traffic 20 ms later, in batches |
 
 A handshake is repeated on Nebula's schedule, with the same message, and from half a second also from one pool port. It tries 60 more ports after 2 s only if there is data for that host, no lighthouse answers, one says that nobody else is calling it or a

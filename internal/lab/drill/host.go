@@ -3,7 +3,6 @@ package drill
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"go.yaml.in/yaml/v3"
 
 	"laneway/internal/api"
@@ -97,7 +97,7 @@ func (p *Plan) config(h *host) map[string]any {
 
 func (h *host) endpoint() traffic.Endpoint { return h.machine.At(h.Overlay) }
 
-// start returns when the daemon's device is up and has its address.
+// start returns when the daemon's device has its route.
 func (h *host) start(ctx context.Context) error {
 	h.changing.Lock()
 	defer h.changing.Unlock()
@@ -111,7 +111,7 @@ func (h *host) start(ctx context.Context) error {
 	if h.process, err = h.machine.Spawn(cmd, lab.Limits{}); err != nil {
 		return fmt.Errorf("start %s: %w", h.Name, err)
 	}
-	for began := time.Now(); h.machine.Do(h.deviceUp) != nil && traffic.Sleep(ctx, 20*time.Millisecond); {
+	for began := time.Now(); !h.routed() && traffic.Sleep(ctx, 20*time.Millisecond); {
 		if !h.process.Running() || time.Since(began) > startLimit {
 			text, _ := os.ReadFile(h.log) // only to explain the failure
 			return fmt.Errorf("%s did not start:\n%s", h.Name, text[max(0, len(text)-1000):])
@@ -120,17 +120,14 @@ func (h *host) start(ctx context.Context) error {
 	return nil
 }
 
-func (h *host) deviceUp() error {
-	device, err := net.InterfaceByName(lab.TUN)
+// routed does not ask netlink. That would take the lock that all of the machine's daemons need to make their devices.
+func (h *host) routed() bool {
+	proc, err := procfs.NewFS(fmt.Sprint("/proc/", h.process.Pid()))
 	if err != nil {
-		return err
+		return false
 	}
-	addrs, err := device.Addrs()
-	own := func(a net.Addr) bool { n, ok := a.(*net.IPNet); return ok && n.IP.Equal(h.Overlay.AsSlice()) }
-	if err == nil && (device.Flags&net.FlagUp == 0 || !slices.ContainsFunc(addrs, own)) {
-		return syscall.ENETDOWN
-	}
-	return err
+	routes, _ := proc.NetRoute() // none, if the daemon has died
+	return slices.ContainsFunc(routes, func(r procfs.NetRouteLine) bool { return r.Iface == lab.TUN })
 }
 
 // stop lets the daemon close its tunnels. How it exits is not under test.

@@ -106,6 +106,16 @@ func Trunk(pairs, transfers int, roundTrip time.Duration) *Farm {
 	return f
 }
 
+// Star returns a Trunk on which one server has a transfer to each of some clients.
+func Star(clients int, roundTrip time.Duration) *Farm {
+	f := Trunk(clients, 1, roundTrip)
+	f.Hosts = f.Hosts[clients-1:]
+	for i := range f.Connections {
+		f.Connections[i] = Connection{Client: 1 + i, Files: []File{{}}}
+	}
+	return f
+}
+
 // MostlySlow returns one transfer on a Trunk where six paths have a quarter of the rate.
 func MostlySlow(roundTrip time.Duration) *Farm {
 	f := Trunk(1, 1, roundTrip)

@@ -31,6 +31,11 @@ var Kinds = []Kind{
 		f.Rates = slices.Repeat([]float64{12.5 * mbit}, 32)
 		return f
 	}),
+	timed("star", "one server and 30 clients with a transfer each, on 32 × 20 Mbit/s at 1 to 10 ms", func(r *rand.Rand) *Farm {
+		f := Star(30, Between(r, ms, 10*ms))
+		f.Rates = slices.Repeat([]float64{20 * mbit}, 32)
+		return f
+	}),
 	timed("slow-paths", "one transfer on that trunk, where six paths have a quarter of the rate", func(r *rand.Rand) *Farm {
 		return MostlySlow(Between(r, ms, 10*ms))
 	}),

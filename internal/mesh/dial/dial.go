@@ -44,6 +44,8 @@ const (
 	Sent
 	// AwaitingBacklog: as Sent, but the copy for a relay that may have been paused waits for its backlog. See RelayReady.
 	AwaitingBacklog
+	// Booked: a busy peer has named the time at which it will have room. The retries send nothing until then. See Later.
+	Booked
 	// Lingering: the dial is needed no longer, but still takes its reply, as the peer may already send on that tunnel.
 	Lingering
 	// TimedOut: it lingers because no reply came in time. The next dial to that host repeats its message.
@@ -51,7 +53,7 @@ const (
 )
 
 func (s State) String() string {
-	return [...]string{"Resolving", "Preparing", "Sent", "AwaitingBacklog", "Lingering", "TimedOut"}[s]
+	return [...]string{"Resolving", "Preparing", "Sent", "AwaitingBacklog", "Booked", "Lingering", "TimedOut"}[s]
 }
 
 // Dial is one handshake, from the wish for it to its reply or time-out.
@@ -64,8 +66,8 @@ type Dial struct {
 	// lingerBegan is when it was found to be needed no longer.
 	lingerBegan mono.Time
 	waiters     []Waiter
-	// timer makes the next try, and afterBacklog ends AwaitingBacklog. booked runs until the time that a busy peer has named.
-	timer, afterBacklog, booked *timer.Timer
+	// timer makes the next try, and wait ends AwaitingBacklog or Booked.
+	timer, wait *timer.Timer
 	// byRelay says that the peer was on a relay when the dial began, or that the last dial tried one.
 	byRelay bool
 	retry   retryPolicy

@@ -228,7 +228,7 @@ func (d *Dialer) try(dl *Dial, now mono.Time) {
 		dl.timer.Set(now.Add(wait - time.Duration(now)%max(interval, 1)))
 	} else {
 		dl.timer.Set(now.Add(path.Jitter(d.Rand, wait)))
-		if dl.booked.Armed() || (dl.retry.queued || dl.retry.resumed) && now.Sub(dl.sent) < queuedGap {
+		if dl.state == Booked || (dl.retry.queued || dl.retry.resumed) && now.Sub(dl.sent) < queuedGap {
 			return
 		}
 		if !dl.sparesCrowd() || dl.attempts%crowdTurns == 0 && now.Sub(dl.sent) >= crowdGap {
@@ -361,21 +361,33 @@ func (d *Dialer) Learned(addr netip.Addr, callers wire.Callers, now mono.Time) {
 }
 
 // Later takes a recv_error, by which a Laneway responder says that a message 1 waits in its queue, or when there will be room for it.
-func (d *Dialer) Later(h wire.Header, from plane.Path, now mono.Time) {
+// It returns the primary that the dial is to replace, if there is one.
+func (d *Dialer) Later(h wire.Header, from plane.Path, now mono.Time) *hostmap.Tunnel {
 	dl := d.byIndex[h.Index]
 	if dl == nil {
-		return
+		return nil
 	}
 	dl.retry.crowded, dl.retry.queued = true, dl.retry.queued || from.Port == 0
-	if h.Counter != 0 && dl.wanted() && !dl.booked.Armed() {
-		dl.booked = d.Timers.New(func(now mono.Time) {
-			if dl.wanted() {
-				dl.tried = nil
-				d.spread(dl, now)
-			}
+	if h.Counter != 0 && dl.state == Sent {
+		named := now.Add(time.Duration(min(h.Counter, uint64(admit.MaxLater.Microseconds()))) * time.Microsecond)
+		d.waitAs(dl, Booked, named, func(now mono.Time) {
+			dl.tried = nil
+			d.spread(dl, now)
 		})
-		dl.booked.Set(now.Add(time.Duration(min(h.Counter, uint64(admit.MaxLater.Microseconds()))) * time.Microsecond))
 	}
+	return d.Table.Primary(dl.addr)
+}
+
+// waitAs takes a dial from Sent to another state for a while. If nothing has taken it on from there, it returns and calls then.
+func (d *Dialer) waitAs(dl *Dial, as State, until mono.Time, then func(mono.Time)) {
+	dl.state = as
+	dl.wait = d.Timers.New(func(now mono.Time) {
+		if dl.state == as {
+			dl.state = Sent
+			then(now)
+		}
+	})
+	dl.wait.Set(until)
 }
 
 // UnknownIndex takes a sealed datagram that the plane could not open. It may show where a host that is being dialled is.
@@ -404,7 +416,7 @@ func (d *Dialer) retransmit(dl *Dial, to plane.Path, now mono.Time) {
 // Satisfy hands a new primary to whatever waited for it.
 func (d *Dialer) Satisfy(t *hostmap.Tunnel, now mono.Time) {
 	if d.discovery.IsLighthouse(t.Cert.Addrs[0]) {
-		d.ownRelays.lighthouseUp(now)
+		d.checkRelaysAt(now) // they can now be found
 	}
 	for _, addr := range t.Cert.Addrs {
 		d.failures.forget(addr)
@@ -456,7 +468,6 @@ func (d *Dialer) dropAttempt(dl *Dial) {
 		d.Plane.Unexpect(dl.attempt.Index)
 	}
 	dl.timer.Stop()
-	dl.afterBacklog.Stop()
-	dl.booked.Stop()
+	dl.wait.Stop()
 	dl.attempt, dl.replies = nil, nil
 }

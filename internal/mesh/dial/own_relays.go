@@ -29,15 +29,12 @@ func (d *Dialer) KeepRelays(now mono.Time) {
 	o := &d.ownRelays
 	o.check.Stop()
 	o.retries = map[netip.Addr]path.Backoff{}
-	if len(d.Self.Config.Relay.Relays) > 0 && !d.Self.AsNebula {
-		o.check.Set(now)
-	}
+	d.checkRelaysAt(now)
 }
 
-// lighthouseUp hastens the next look, as the relays can now be found.
-func (o *ownRelays) lighthouseUp(now mono.Time) {
-	if o.check.Armed() {
-		o.check.Set(now)
+func (d *Dialer) checkRelaysAt(when mono.Time) {
+	if len(d.Self.Config.Relay.Relays) > 0 && !d.Self.AsNebula {
+		d.ownRelays.check.Set(when)
 	}
 }
 
@@ -57,5 +54,5 @@ func (d *Dialer) dialMissingRelays(now mono.Time) {
 			d.start(relay, ForControl, 0, now)
 		}
 	}
-	o.check.Set(hostmap.OnGrid(now.Add(ownRelayCheck)))
+	d.checkRelaysAt(hostmap.OnGrid(now.Add(ownRelayCheck)))
 }

@@ -55,14 +55,7 @@ func (d *Dialer) RelayReady(addr netip.Addr, hop *hostmap.Tunnel, via plane.Path
 	case dl.purpose > ForLostTunnel || t == nil || !t.Quirks().DropsDataOnRelayedHandshake || t.Path() != via || hop.Quirks().RelayPausesOnRequest || d.mesh.Health(t).ResetReceived:
 		d.send(dl, via, now)
 	case dl.state == Sent:
-		dl.state = AwaitingBacklog
 		d.Out.Test(t, now)
-		dl.afterBacklog = d.Timers.New(func(now mono.Time) {
-			if dl.state == AwaitingBacklog {
-				dl.state = Sent
-				d.send(dl, via, now)
-			}
-		})
-		dl.afterBacklog.Set(now.Add(backlogTime + t.RoundTrip()))
+		d.waitAs(dl, AwaitingBacklog, now.Add(backlogTime+t.RoundTrip()), func(now mono.Time) { d.send(dl, via, now) })
 	}
 }

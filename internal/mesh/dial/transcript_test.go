@@ -86,6 +86,9 @@ func (s *story) do(t *testing.T, d *datadriven.TestData) string {
 			t.Fatal(err)
 		}
 		s.dialer.HandleReply(plane.Event{Header: wire.Header{Index: attempt.Index, Counter: 2}, Body: body, From: direct}, s.Now)
+	case "later": // the target names a wait
+		wait := hostmaptest.Must(time.ParseDuration(d.CmdArgs[0].Key))
+		s.dialer.Later(wire.Header{Index: s.dialer.byAddr[target].attempt.Index, Counter: uint64(wait.Microseconds())}, direct, s.Now)
 	case "relay-ready":
 		s.dialer.RelayReady(target, s.Tunnel("relay"), s.Tunnel("a").Path(), s.Now)
 	case "cancel":

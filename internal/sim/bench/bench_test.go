@@ -123,3 +123,25 @@ func TestBBRFillsPathsOfUnequalLength(t *testing.T) {
 		t.Errorf("they got %.0f%% of the ideal", shares)
 	}
 }
+
+func TestLanesAreAddedAmongUnequalPolicers(t *testing.T) {
+	t.Parallel()
+	paths := edited(equal(20, 5, 20*ms, 20*ms), func(i int, p *Path) { p.Policer, p.Rate = true, (8+float64(i))*mbit })
+	s := Scenario{Paths: paths, Transfers: 32, Algorithm: tcp.CUBIC, From: second, End: 4 * second}
+	for seed := range uint64(4) {
+		if lanes := s.Run(Laneway, seed, nil).Lanes; lanes <= 8 {
+			t.Errorf("seed %d has %d lanes", seed, lanes)
+		}
+	}
+}
+
+// Their first flights are three times what one queue holds.
+func TestTransfersThatBeginTogetherSurviveTheirFirstFlights(t *testing.T) {
+	t.Parallel()
+	s := Scenario{Paths: equal(16, 20, 70*ms, 15*ms), Transfers: 8, Algorithm: tcp.CUBIC, From: 2 * second, End: 4 * second}
+	for seed := range uint64(3) {
+		if got := s.share(t, seed); got < 80 {
+			t.Errorf("seed %d got %.0f%% of the ideal", seed, got)
+		}
+	}
+}

@@ -29,6 +29,7 @@ func connectionCases() (cases []Case) {
 		add("policers", "8 policers of 100 Mbit/s at 10ms", on(sites(func(_ int, p *Path) { p.Policer = true })))
 		add("two", "2 policers of 100 Mbit/s at 10ms", on(edited(equal(2, 100, 10*ms, 20*ms), func(_ int, p *Path) { p.Policer = true })))
 		add("wide", "24 x 30 Mbit/s at 10ms", on(equal(24, 30, 10*ms, 20*ms)))
+		add("many", "24 policers of 30 Mbit/s at 10ms", on(edited(equal(24, 30, 10*ms, 20*ms), func(_ int, p *Path) { p.Policer = true })))
 		add("three", "3 x 100 Mbit/s at 10ms", on(equal(3, 100, 10*ms, 20*ms)))
 		add("spread", "8 x 100 Mbit/s that are 0 to 40 ms apart, with BBR", fixed(Scenario{Paths: skewed(equal(8, 100, 0, 20*ms), ms/2, 40*ms), Algorithm: tcp.BBR}))
 		add("random", "a network drawn from the seed", drawNetwork)

@@ -15,11 +15,11 @@ func windowed(name string, end time.Duration) *Scenario {
 
 func TestPathsThatWorkAgainAreSoonUsed(t *testing.T) {
 	t.Parallel()
-	s := windowed("recovery", 13*second)
-	s.From = 12 * second
-	for seed := range uint64(6) {
+	s := windowed("recovery", 11*second)
+	s.From = 10 * second
+	for seed := range uint64(7) {
 		if got := s.share(t, 1+seed); got < 95 {
-			t.Errorf("seed %d: %.0f%% of the ideal, 6.5 s after the paths came back", 1+seed, got)
+			t.Errorf("seed %d: %.0f%% of the ideal, 4.5 s after the paths came back", 1+seed, got)
 		}
 	}
 }

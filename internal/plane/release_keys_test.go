@@ -1,0 +1,23 @@
+package plane
+
+import (
+	"bytes"
+	"testing"
+
+	"laneway/internal/config"
+)
+
+func TestReleasedKeyIsExpandedAgain(t *testing.T) {
+	p, expanded := new(Plane), 0
+	k := newKey(config.CipherChaChaPoly, func() secret { expanded++; return secret{1} }, false, &p.keys)
+	seal := func() []byte { return k.Seal(nil, new(nonce).of(&k, 1), nil, nil) }
+	want := seal()
+	for range 2 {
+		if p.ReleaseKeys(); !bytes.Equal(seal(), want) {
+			t.Fatal("the key has changed")
+		}
+	}
+	if seal(); expanded != 3 {
+		t.Errorf("it was expanded %d times", expanded)
+	}
+}

@@ -1,0 +1,114 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"laneway/internal/sim"
+	"laneway/internal/wire"
+)
+
+func TestCallerHardlySearchesWhileARestartedHubKeepsItWaiting(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		hub, caller := s.AddHost("hub"), s.AddHost("caller")
+		caller.Knows(hub)
+		s.startAll()
+		s.greet(caller, hub)
+		hub.JobTime = 4 * second
+		hub.Start()
+		probes := s.record(wire.TypeLaneControl)
+		flow := s.AddFlow(caller, hub, second, 100)
+		s.run(hub.JobTime)
+		s.want(len(*probes) <= 8, "%d probes went to the hub", len(*probes))
+		s.resume(2*second, []*sim.Flow{flow})
+	})
+}
+
+func TestNewTunnelAllowsForAHubThatKeptItWaiting(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		hub, caller := s.AddHost("hub"), s.AddHost("caller")
+		caller.Knows(hub)
+		hub.JobTime = second
+		s.startAll()
+		searched := 0
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if h, _ := wire.ParseHeader(d.Data); h.Type == wire.TypeHandshake && h.Counter == 2 {
+				s.After(0, func() { hub.Pause(600 * ms) })
+			} else if h.Type == wire.TypeLaneControl && d.From.Addr() == caller.Public && d.From != caller.Listen() {
+				searched++
+			}
+			return true
+		}
+		flow := s.AddFlow(caller, hub, second, 100)
+		s.run(2*second + 100*ms)
+		s.want(searched == 0 && flow.Lost() == 0, "%d probes took other paths, and %d packets were lost", searched, flow.Lost())
+	})
+}
+
+// swampHub has the hub run for a moment in each 600 ms.
+func (c crowd) swampHub() {
+	for i := range 30 {
+		c.After(time.Duration(i)*600*ms, func() { c.hub.Pause(595 * ms) })
+	}
+	c.run(5 * second)
+}
+
+// Its queue of control messages overflows, which is no reason to look for other paths.
+func TestSwampedServerIsSearchedForSparingly(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		const peers = 100
+		c, _ := s.pingedServer(peers)
+		c.swampHub()
+		sent := 0
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if d.To.Addr() != c.hub.Public {
+				return true
+			} else if h, _ := wire.ParseHeader(d.Data); h.Type == wire.TypeLaneControl {
+				sent++
+			}
+			return s.Rand.IntN(3) == 0
+		}
+		s.run(6 * second)
+		s.want(sent < 95*peers, "each peer sent %d control datagrams", sent/peers)
+	})
+}
+
+func TestPairAllowsForItsLateRelay(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.addRelayedPair()
+		c := crowd{scene: s, hub: hub}
+		for i := range 100 {
+			h := s.AddHost(fmt.Sprint("h", i))
+			h.Knows(hub)
+			s.After(time.Duration(i+1)*10*ms, func() { s.AddFlow(h, hub, second, 100) })
+		}
+		s.startAll()
+		a.Stop()
+		c.swampHub()
+		a.Start()
+		frames := 0
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if h, _ := wire.ParseHeader(d.Data); isFrame(h) && d.From.Addr() == a.Public {
+				frames++
+			}
+			return true
+		}
+		flow := s.AddFlow(a, b, second, 100)
+		s.run(10 * second)
+		s.want(frames < 40 && flow.Lost() <= 2, "the caller sent %d frames, and lost %d packets", frames, flow.Lost())
+	})
+}
+
+func TestRelayedHostIsSoonFoundThoughItsFirstUpdatesAreLost(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.addRelayedPair()
+		s.Net.Tap = func(d sim.Datagram) bool {
+			h, _ := wire.ParseHeader(d.Data)
+			return h.Type != wire.TypeLighthouse || d.To.Addr() != hub.Public || s.Elapsed() > second
+		}
+		s.startAll()
+		s.run(2 * second)
+		s.resume(second, []*sim.Flow{s.AddFlow(a, b, 100*ms, 100)})
+	})
+}
