@@ -21,7 +21,7 @@ var (
 	unsluggy = regexp.MustCompile(`[^\pL\pN _-]`)
 	testName = regexp.MustCompile(`\b(?:Test|Fuzz|Benchmark)[A-Z]\w*`)
 	knownBug = regexp.MustCompile(`knownbug\.\w+\(\w+, "([\w.-]+)"`)
-	bugLink  = regexp.MustCompile(`\(\.\./journal/bugs/([\w.-]+)\.md`)
+	bugLink  = regexp.MustCompile(`\(journal/bugs/([\w.-]+)\.md`)
 	testFunc = regexp.MustCompile(`(?m)^func (\w+)\(`)
 )
 
@@ -94,7 +94,8 @@ func TestNamedTestsExist(t *testing.T) {
 }
 
 func TestKnownIssuesAndExpectedFailuresMatch(t *testing.T) {
-	issues, _, _ := strings.Cut(read(t, ".md")["docs/known-issues.md"], "\n## Left over from fixed bugs\n")
+	_, issues, _ := strings.Cut(read(t, ".md")["README.md"], "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n### Left over from fixed bugs\n")
 	tested := map[string]bool{}
 	for _, m := range bugLink.FindAllStringSubmatch(issues, -1) {
 		tested[m[1]] = false
@@ -102,14 +103,14 @@ func TestKnownIssuesAndExpectedFailuresMatch(t *testing.T) {
 	for name, code := range read(t, "_test.go") {
 		for _, m := range knownBug.FindAllStringSubmatch(code, -1) {
 			if _, listed := tested[m[1]]; !listed {
-				t.Errorf("%s expects the bug %s, to which docs/known-issues.md does not link", name, m[1])
+				t.Errorf("%s expects the bug %s, to which the README's known issues do not link", name, m[1])
 			}
 			tested[m[1]] = true
 		}
 	}
 	for bug, ok := range tested {
 		if !ok {
-			t.Errorf("docs/known-issues.md links to the bug %s, which no test passes to knownbug", bug)
+			t.Errorf("the README's known issues link to the bug %s, which no test passes to knownbug", bug)
 		}
 	}
 }
