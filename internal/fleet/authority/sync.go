@@ -80,44 +80,6 @@ func (a *authority) compare(tx *store.Tx, header policy.Header, ledger *int64) (
 	return protocol.Update{WantPolicy: !known}, err
 }
 
-// learn puts on record a certificate that was signed by hand, or that the database has lost, so that its address
-// is not leased and a revocation covers it. A host that is known by its key needs no good certificate, and is sent one.
-func (a *authority) learn(ctx context.Context, known *store.Host, from caller, text string) (h *store.Host, err error) {
-	trust, err := store.Read(ctx, a.Store, (*store.Tx).Trust)
-	if err != nil {
-		return nil, err
-	}
-	certs, err := a.verify(trust, from, text)
-	if err != nil && known != nil {
-		return known, nil
-	} else if err != nil {
-		return nil, forbid("the authority does not know this host, which must join afresh: %v", err)
-	}
-	err = a.Store.Update(ctx, func(tx *store.Tx) (err error) {
-		if h, err = tx.Host(from.id()); err != nil {
-			return err
-		}
-		blocklist, err := tx.Blocklist(a.Now())
-		if err != nil {
-			return err
-		}
-		if slices.ContainsFunc(certs, (&policy.Policy{Blocklist: blocklist}).Blocks) {
-			if h == nil {
-				return errRevoked
-			}
-			return nil
-		}
-		if h == nil {
-			if h, err = newcomer(tx, from, certs); err != nil {
-				return err
-			}
-		}
-		h.Learn(certs)
-		return tx.PutHost(h)
-	})
-	return h, err
-}
-
 // awaitNews returns as soon as there is something for the host, or it has waited long enough.
 func (a *authority) awaitNews(ctx context.Context, h *store.Host, serial uint64, s *protocol.Sync) (*protocol.Update, error) {
 	for timeout := time.After(protocol.PollTime); ; {

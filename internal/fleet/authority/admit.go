@@ -1,0 +1,235 @@
+package authority
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/protocol"
+	"laneway/internal/fleet/store"
+	"laneway/internal/pki"
+	"laneway/internal/units"
+)
+
+func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from caller, j *protocol.Join) (*store.Host, error) {
+	hash := protocol.TokenHash(j.Secret)
+	h, err := tx.Host(from.id())
+	switch {
+	case err != nil:
+		return nil, err
+	case h != nil && h.ShutOut():
+		return nil, errRevoked
+	case h != nil && h.Membership != nil && h.Membership.Token == hash: // it has missed the reply
+		a.failures.count(from.addr.Addr())
+		return h, checkKeepsName(h, j)
+	}
+	token, err := tx.Token(hash)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkToken(token, a.Now()); err != nil {
+		return nil, err
+	}
+	if h == nil && j.Certificate == "" {
+		h, err = a.enrol(tx, trust, e, from, j, token)
+	} else {
+		h, err = a.adopt(tx, h, trust, e, from, j, token)
+	}
+	if err != nil {
+		return nil, err
+	}
+	h.Membership, h.Changed = &store.Membership{Token: hash, Lifetime: token.Lifetime, Ephemeral: token.Ephemeral}, a.Now().UTC()
+	token.Used++
+	if err := tx.PutToken(token); err != nil {
+		return nil, err
+	}
+	return h, tx.PutHost(h)
+}
+
+func checkToken(t *store.Token, now time.Time) error {
+	const another = "make another with 'laneway fleet token'"
+	switch {
+	case t == nil:
+		return forbid("the authority does not know this token: %s", another)
+	case t.Usable(now):
+		return nil
+	case t.Withdrawn:
+		return forbid("token %s has been withdrawn", t.ID())
+	case t.Used >= t.Uses:
+		return forbid("token %s is spent, as %s joined with it: %s", t.ID(), units.Count(t.Used, "host"), another)
+	}
+	return forbid("token %s expired at %s: %s", t.ID(), t.Expires.UTC().Format(time.RFC3339), another)
+}
+
+// enrol gives a new key a name, an address and what its token grants.
+func (a *authority) enrol(tx *store.Tx, trust *store.Trust, e *edition, from caller, j *protocol.Join, token *store.Token) (*store.Host, error) {
+	if len(e.Rules.Lighthouses) == 0 {
+		return nil, protocol.Refuse(http.StatusConflict, "the fleet's rules name no lighthouse, so a new host would find no peer: add one with 'laneway fleet policy'")
+	}
+	name, err := chooseName(tx, &e.Rules, token, j, from.id())
+	if err != nil {
+		return nil, err
+	}
+	addr, err := a.lease(tx, trust.Network, &e.Rules)
+	if err != nil {
+		return nil, err
+	}
+	h := &store.Host{ID: from.id()}
+	subject := cert.TBSCertificate{
+		Version: e.ca.Version(), Name: name, Networks: []netip.Prefix{netip.PrefixFrom(addr, trust.Network.Bits())},
+		Groups: token.Groups, UnsafeNetworks: token.UnsafeNetworks, PublicKey: from.key,
+	}
+	if err := a.Keys.Issue(trust, h, []cert.TBSCertificate{subject}, token.Lifetime, a.Now()); err != nil {
+		return nil, protocol.Refuse(http.StatusConflict, "%v", err)
+	}
+	return h, nil
+}
+
+// lease finds the highest free address. "laneway init" gives out the lowest, and knows nothing of the database.
+func (a *authority) lease(tx *store.Tx, network netip.Prefix, rules *policy.Rules) (netip.Addr, error) {
+	starts := []netip.Addr{broadcast(network).Prev()}
+	if hint := a.leaseFrom.Load(); hint != nil {
+		starts = slices.Insert(starts, 0, *hint)
+	}
+	for _, top := range starts {
+		addr, err := tx.FreeAddress(top, network.Addr().Next())
+		for err == nil && (rules.IsLighthouse(addr) || slices.Contains(rules.Relays, addr)) { // a role that an ephemeral host has left behind
+			addr, err = tx.FreeAddress(addr.Prev(), network.Addr().Next())
+		}
+		if err != nil {
+			return addr, err
+		} else if addr.IsValid() {
+			a.leaseFrom.Store(&addr)
+			return addr, nil
+		}
+	}
+	return netip.Addr{}, protocol.Refuse(http.StatusConflict, "network %s has no address left", network)
+}
+
+func broadcast(network netip.Prefix) netip.Addr {
+	b := network.Addr().AsSlice()
+	for bit := network.Bits(); bit < 8*len(b); bit++ {
+		b[bit/8] |= 0x80 >> (bit % 8)
+	}
+	addr, _ := netip.AddrFromSlice(b)
+	return addr
+}
+
+// adopt takes in a host that has a certificate, and leaves it what that says. h is nil if its key is not on record.
+func (a *authority) adopt(tx *store.Tx, h *store.Host, trust *store.Trust, e *edition, from caller, j *protocol.Join, token *store.Token) (*store.Host, error) {
+	if h == nil || h.Membership == nil {
+		certs, err := a.verify(trust, from, j.Certificate)
+		if err == nil && h == nil {
+			h, err = newcomer(tx, from, certs)
+		}
+		if err != nil {
+			return nil, err
+		}
+		h.Learn(certs)
+		if slices.ContainsFunc(certs, e.Blocks) {
+			return nil, forbid("this host's certificate is on the blocklist")
+		}
+		// The directory may have the host's two versions in two files, and not show that they are used together.
+		if slices.ContainsFunc(certs, func(c cert.Certificate) bool { return pki.Fingerprint(c) == h.Current.Fingerprint }) && store.SameGrant(certs) {
+			h.Assign(certs, a.Now())
+		}
+	}
+	if _, err := grantsName(token, h.Current.Name); err != nil {
+		return nil, err
+	}
+	if token.Ephemeral && !h.Ephemeral() {
+		return nil, forbid("%q is in the network already, and an ephemeral token would have its address given away: use one without --ephemeral", h.Current.Name)
+	}
+	return h, checkKeepsName(h, j)
+}
+
+// newcomer returns an empty row for a key that is not on record. No revoked host's address is leased
+// again, so a certificate that has one is taken for an earlier one of that machine.
+func newcomer(tx *store.Tx, from caller, certs []cert.Certificate) (*store.Host, error) {
+	for _, c := range certs {
+		for _, network := range c.Networks() {
+			holders, err := tx.HostsAt(network.Addr())
+			if err != nil {
+				return nil, err
+			}
+			if slices.ContainsFunc(holders, (*store.Host).ShutOut) {
+				return nil, forbid("%s is a revoked host's address: if this certificate is meant to have it, put a copy in the CA's directory", network.Addr())
+			}
+		}
+	}
+	return &store.Host{ID: from.id()}, nil
+}
+
+func checkKeepsName(h *store.Host, j *protocol.Join) error {
+	if j.Name != "" && j.Name != h.Current.Name {
+		return protocol.Refuse(http.StatusConflict, "this host's key already has the name %q", h.Current.Name)
+	}
+	return nil
+}
+
+// verify returns the certificates of a request, if they are the caller's, and the fleet's CA vouches for them now.
+func (a *authority) verify(trust *store.Trust, from caller, text string) ([]cert.Certificate, error) {
+	certs, err := pki.ParseCerts([]byte(text))
+	if err != nil || len(certs) > 2 || len(certs) == 2 && certs[0].Version() == certs[1].Version() {
+		return nil, protocol.Refuse(http.StatusBadRequest, "expected this host's certificate, or one of each version")
+	}
+	for _, c := range certs {
+		ca, _, err := trust.Issuer(c)
+		if err == nil {
+			err = pki.CheckValidity(c, a.Now())
+		}
+		switch {
+		case err != nil:
+			return nil, forbid("this host's certificate is refused: %v", err)
+		case ca.State == store.CARetired:
+			return nil, forbid("the CA of this host's certificate has been retired")
+		case !bytes.Equal(c.PublicKey(), from.key):
+			return nil, forbid("the certificate of %q is not for this host's key", c.Name())
+		}
+	}
+	return certs, nil
+}
+
+// learn puts on record a certificate that was signed by hand, or that the database has lost, so that its address
+// is not leased and a revocation covers it. A host that is known by its key needs no good certificate, and is sent one.
+func (a *authority) learn(ctx context.Context, known *store.Host, from caller, text string) (h *store.Host, err error) {
+	trust, err := store.Read(ctx, a.Store, (*store.Tx).Trust)
+	if err != nil {
+		return nil, err
+	}
+	certs, err := a.verify(trust, from, text)
+	if err != nil && known != nil {
+		return known, nil
+	} else if err != nil {
+		return nil, forbid("the authority does not know this host, which must join afresh: %v", err)
+	}
+	err = a.Store.Update(ctx, func(tx *store.Tx) (err error) {
+		if h, err = tx.Host(from.id()); err != nil {
+			return err
+		}
+		blocklist, err := tx.Blocklist(a.Now())
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(certs, (&policy.Policy{Blocklist: blocklist}).Blocks) {
+			if h == nil {
+				return errRevoked
+			}
+			return nil
+		}
+		if h == nil {
+			if h, err = newcomer(tx, from, certs); err != nil {
+				return err
+			}
+		}
+		h.Learn(certs)
+		return tx.PutHost(h)
+	})
+	return h, err
+}
