@@ -98,6 +98,28 @@ func (a Admin) Newest(ctx context.Context) (*policy.Signed, error) {
 	return p, err
 }
 
+// Grant runs f once the database is known to be the newest, and returns the head after it once a ledger has that.
+func (a Admin) Grant(ctx context.Context, f func(*store.Tx) error) (head int64, err error) {
+	if err := a.AwaitSigning(ctx); err != nil {
+		return 0, err
+	}
+	if head, err = a.update(ctx, f); err != nil {
+		return 0, err
+	}
+	return head, a.Confirm(ctx, head)
+}
+
+// Confirm returns once a restore would not lose the changes up to head.
+func (a Admin) Confirm(ctx context.Context, head int64) error {
+	if err := a.AwaitWitness(ctx, head); err != nil {
+		return err
+	}
+	if atRisk, err := a.Unwitnessed(ctx, head); err != nil || !atRisk {
+		return err
+	}
+	return errors.New("no lighthouse has stored the change, so a restore would lose it")
+}
+
 // AwaitWitness gives a connected lighthouse the time to store the changes up to head.
 func (a Admin) AwaitWitness(ctx context.Context, head int64) error {
 	return a.poll(ctx, store.WitnessWait, func(tx *store.Tx) (bool, error) {
