@@ -141,6 +141,7 @@ linters:
             - laneway/internal/uplink
             - laneway/internal/candidates
             - laneway/internal/lighthouse
+            - laneway/internal/nldump
             - laneway/internal/mesh
           deny:
             - {pkg: laneway/, desc: that package is in a later layer}
@@ -188,6 +189,7 @@ linters:
             - laneway/internal/uplink
             - laneway/internal/candidates
             - laneway/internal/lighthouse
+            - laneway/internal/nldump
             - laneway/internal/mesh
             - laneway/internal/tun
             - laneway/internal/nic

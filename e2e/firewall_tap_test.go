@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"net"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/lab"
@@ -65,7 +65,7 @@ func openTunTap(t *testing.T, h *lab.Host) *tunTap {
 	t.Helper()
 	tap := &tunTap{t: t}
 	err := h.Do(func() error {
-		device, err := net.InterfaceByName(lab.TUN)
+		device, err := netlink.LinkByName(lab.TUN)
 		if err != nil {
 			return err
 		}
@@ -76,7 +76,7 @@ func openTunTap(t *testing.T, h *lab.Host) *tunTap {
 		return errors.Join(
 			unix.SetsockoptInt(tap.fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 8<<20),
 			unix.SetsockoptInt(tap.fd, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1),
-			unix.Bind(tap.fd, &unix.SockaddrLinklayer{Protocol: etherType(unix.ETH_P_ALL), Ifindex: device.Index}),
+			unix.Bind(tap.fd, &unix.SockaddrLinklayer{Protocol: etherType(unix.ETH_P_ALL), Ifindex: device.Attrs().Index}),
 		)
 	})
 	if err != nil {

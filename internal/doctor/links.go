@@ -2,7 +2,6 @@ package doctor
 
 import (
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"laneway/internal/api"
+	"laneway/internal/nldump"
 	"laneway/internal/units"
 )
 
@@ -43,17 +43,17 @@ func links(h api.Host) (found []api.Finding) {
 func Arrivals(s *api.Status, mark uint32) (found []api.Finding) {
 	subnets := map[string]string{}
 	for _, l := range s.Host.Links {
-		link, err := net.InterfaceByName(l.Name)
+		link, err := netlink.LinkByName(l.Name)
 		if err != nil || l.Role != api.LinkUsed && l.Role != api.LinkBackup {
 			continue
 		}
-		if ipv4Setting(l.Name, "rp_filter") == 1 && slices.ContainsFunc(s.Peers, func(p api.Peer) bool { return routedApart(p, l, link.Index, mark) }) {
+		if ipv4Setting(l.Name, "rp_filter") == 1 && slices.ContainsFunc(s.Peers, func(p api.Peer) bool { return routedApart(p, l, link.Attrs().Index, mark) }) {
 			found = append(found, check("rp_filter").is(api.Warning, fmt.Sprintf("sysctl -w net/ipv4/conf/%s/rp_filter=2", l.Name),
 				"Strict reverse-path filtering drops what some peers send to %s, because the route back is by another link.", l.Name))
 		}
-		addrs, _ := link.Addrs() // with none there is nothing to check
+		addrs, _ := nldump.Addrs(link) // with none there is nothing to check
 		for _, a := range addrs {
-			prefix, err := netip.ParsePrefix(a.String())
+			prefix, err := netip.ParsePrefix(a.IPNet.String())
 			if err != nil || !prefix.Addr().Is4() {
 				continue
 			}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/api"
+	"laneway/internal/nldump"
 )
 
 // Plan is what a daemon that has not started would do.
@@ -85,9 +86,9 @@ func listenPort(addr netip.AddrPort) api.Finding {
 // overlap looks for a local network within the overlay. An interface with the host's own overlay address is a running daemon's.
 func overlap(h api.Host) api.Finding {
 	const c check = "routes"
-	addrs, _ := net.InterfaceAddrs()
+	addrs, _ := nldump.Addrs(nil)
 	for _, a := range addrs {
-		local, err := netip.ParsePrefix(a.String())
+		local, err := netip.ParsePrefix(a.IPNet.String())
 		if err == nil && !slices.Contains(h.Networks, local) && inOverlay(h, local.Addr()) {
 			return c.is(api.Warning, "renumber that network or the overlay", "This host's address %s lies in the overlay, so their routes will collide.", local)
 		}

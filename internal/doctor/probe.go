@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"net"
 	"net/netip"
 	"slices"
 	"unsafe"
@@ -48,8 +47,9 @@ func FindNICs(s *api.Status, mark uint32) ([]NIC, error) {
 	}
 	ipv6 := routedLinks(remotes, mark)
 	for _, l := range s.Host.Links { // lanes also take links that the kernel would not choose
-		if link, err := net.InterfaceByName(l.Name); err == nil && l.Peers > 0 && l.Role == api.LinkUsed {
-			ipv6[link.Index] = ipv6[link.Index] || slices.ContainsFunc(sources, func(a netip.Addr) bool { return a.Is6() && slices.Contains(l.Addrs, a) })
+		if link, err := netlink.LinkByName(l.Name); err == nil && l.Peers > 0 && l.Role == api.LinkUsed {
+			index := link.Attrs().Index
+			ipv6[index] = ipv6[index] || slices.ContainsFunc(sources, func(a netip.Addr) bool { return a.Is6() && slices.Contains(l.Addrs, a) })
 		}
 	}
 	return findNICs(ipv6, s.Host.Device)
@@ -78,8 +78,8 @@ func findNICs(ipv6 map[int]bool, device string) ([]NIC, error) {
 	defer unix.Close(fd)
 	var nics []NIC
 	for index := range maps.Keys(ipv6) {
-		if link, err := net.InterfaceByIndex(index); err == nil && link.Name != device {
-			nics = append(nics, describe(fd, link, ipv6[index]))
+		if link, err := netlink.LinkByIndex(index); err == nil && link.Attrs().Name != device {
+			nics = append(nics, describe(fd, link.Attrs(), ipv6[index]))
 		}
 	}
 	slices.SortFunc(nics, func(a, b NIC) int { return cmp.Compare(a.Name, b.Name) })
@@ -105,7 +105,7 @@ const (
 	hashPorts = 1<<6 | 1<<7 // RXH_L4_B_0_1 and RXH_L4_B_2_3
 )
 
-func describe(fd int, link *net.Interface, ipv6 bool) NIC {
+func describe(fd int, link *netlink.LinkAttrs, ipv6 bool) NIC {
 	nic := NIC{Name: link.Name, MTU: link.MTU, IPv6: ipv6}
 	if rings, ok := askDriver(fd, link.Name, unix.ETHTOOL_GRXRINGS, 0); ok {
 		nic.Queues = int(rings)

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/vishvananda/netlink"
+
 	"laneway/internal/api"
 )
 
@@ -21,17 +23,17 @@ func fixForbidden(remote netip.AddrPort) string {
 func Routes(s *api.Status, mark uint32, sends func(netip.AddrPort) bool) api.Finding {
 	const c check = "routes"
 	name := s.Host.Device
-	device, err := net.InterfaceByName(name)
-	if err != nil || device.Flags&net.FlagUp == 0 {
+	device, err := netlink.LinkByName(name)
+	if err != nil || device.Attrs().Flags&net.FlagUp == 0 {
 		return c.is(api.Failure, fmt.Sprintf("ip link set %s up && laneway reload", name), "The device %s is down, so no packet passes.", name)
 	}
-	if looped := loopedRemotes(s, device.Index, mark, sends); len(looped) > 0 {
+	if looped := loopedRemotes(s, device.Attrs().Index, mark, sends); len(looped) > 0 {
 		return c.is(api.Failure, "narrow the route that covers it, as in tun.unsafe_routes, or exempt listen.so_mark from it with 'ip rule'",
 			"The route to a peer's real address leads into %s, so the tunnel would have to carry itself: %s.", name, some(looped, netip.Addr.String))
 	}
 	var astray []netip.Addr
 	for _, p := range s.Peers {
-		if addr := p.Addrs[0]; inOverlay(s.Host, addr) && linkTo(addr, 0) != device.Index {
+		if addr := p.Addrs[0]; inOverlay(s.Host, addr) && linkTo(addr, 0) != device.Attrs().Index {
 			astray = append(astray, addr)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"laneway/internal/api"
+	"laneway/internal/nldump"
 )
 
 const (
@@ -29,7 +30,10 @@ type link struct {
 
 // readLinks asks for each interface by its index, since a host may have hundreds that carry no tunnel.
 func readLinks(indexes []int) (links []link) {
-	qdiscs, _ := netlink.QdiscList(nil)
+	qdiscs, err := nldump.Qdiscs()
+	if err != nil {
+		return nil // a queue that read 0 would seem to have dropped by the next reading
+	}
 	for _, index := range indexes {
 		ifc, err := netlink.LinkByIndex(index)
 		if err != nil || ifc.Attrs().Statistics == nil {

@@ -6,13 +6,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/packet"
@@ -49,7 +49,7 @@ type Capture struct {
 func (m Machine) Capture() (*Capture, error) {
 	c := &Capture{done: make(chan struct{})}
 	err := m.Do(func() error {
-		device, err := net.InterfaceByName("eth0")
+		device, err := netlink.LinkByName("eth0")
 		if err != nil {
 			return err
 		}
@@ -60,7 +60,7 @@ func (m Machine) Capture() (*Capture, error) {
 		if err := cmp.Or(
 			unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 64<<20),
-			unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: device.Index}),
+			unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: device.Attrs().Index}),
 		); err != nil {
 			return errors.Join(err, unix.Close(fd))
 		}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/lab/netns"
+	"laneway/internal/nldump"
 )
 
 // NAT is a kind of address translation. All kinds cover IPv4 and IPv6, and admit
@@ -122,7 +123,9 @@ func (h *Host) ForgetFlows() error {
 func (h *Host) NATSessions() (map[netip.AddrPort]int, error) {
 	sessions := map[netip.AddrPort]int{}
 	return sessions, h.edge.NS.Do(func() error {
-		flows, err := netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_UNSPEC)
+		flows, err := nldump.Whole(func() ([]*netlink.ConntrackFlow, error) {
+			return netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_UNSPEC)
+		})
 		for _, f := range flows {
 			if to, _ := netip.AddrFromSlice(f.Forward.DstIP); f.Forward.Protocol == unix.IPPROTO_UDP {
 				sessions[netip.AddrPortFrom(to.Unmap(), f.Forward.DstPort)]++

@@ -2,7 +2,6 @@ package lighthouse
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"laneway/internal/config"
+	"laneway/internal/nldump"
 )
 
 const (
@@ -178,9 +178,9 @@ func (r *resolving) ask(ctx context.Context, l *lookup) ([]netip.Addr, error) {
 // LocalAddrs lists the interface addresses that allow admits, leaving out loopback
 // and link-local ones.
 func LocalAddrs(allow config.LocalAllowList) ([]netip.Addr, error) {
-	// A host may have hundreds of veths, so only interfaces with such addresses are asked for. A listing that a change interrupts is soon repeated.
-	addrs, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
-	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+	// A host may have hundreds of veths, so only interfaces with such addresses are asked for.
+	addrs, err := nldump.Addrs(nil)
+	if err != nil {
 		return nil, err
 	}
 	var local []netip.Addr

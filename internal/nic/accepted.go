@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/mono"
+	"laneway/internal/nldump"
 )
 
 // callsKept is how long a list of calls is used. Making one walks the kernel's whole table, and a newer call's SYN has been seen.
@@ -148,7 +149,7 @@ func (q socketQuery) send(flags int, filter []byte) ([][]byte, error) {
 	if filter != nil {
 		request.AddRawData(nl.NewRtAttr(bytecode, filter).Serialize())
 	}
-	return request.Execute(unix.NETLINK_INET_DIAG, nl.SOCK_DIAG_BY_FAMILY)
+	return nldump.Whole(func() ([][]byte, error) { return request.Execute(unix.NETLINK_INET_DIAG, nl.SOCK_DIAG_BY_FAMILY) })
 }
 
 func (q socketQuery) ask(flags int, filter []byte) ([]socketAnswer, error) {

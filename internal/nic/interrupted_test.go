@@ -5,7 +5,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,7 +15,7 @@ import (
 )
 
 // A listing that takes several reads can skip an address if an earlier one goes meanwhile.
-func TestAnInterruptedListingIsKeptAndReported(t *testing.T) {
+func TestAnInterruptedListingIsRepeated(t *testing.T) {
 	t.Parallel()
 	nstest.Enter(t)
 	plugIn(t, 2)
@@ -34,29 +33,30 @@ func TestAnInterruptedListingIsKeptAndReported(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	var churn sync.WaitGroup
-	var done atomic.Bool
-	defer churn.Wait()
-	defer done.Store(true)
-	churn.Go(func() {
-		for !done.Load() {
-			if err := errors.Join(here.AddrAdd(nil, address(11, 1)), here.AddrDel(nil, address(11, 1))); err != nil {
-				t.Error(err)
-				return
-			}
+	for end, interruptions := time.Now().Add(time.Minute), 0; interruptions < 3; {
+		if time.Now().After(end) {
+			t.Fatal("the changes interrupt no listing")
 		}
-	})
-	for end := time.Now().Add(time.Minute); time.Now().Before(end); {
+		var churn sync.WaitGroup
+		churn.Go(func() {
+			for stop := time.Now().Add(300 * time.Millisecond); time.Now().Before(stop); {
+				if err := errors.Join(here.AddrAdd(nil, address(11, 1)), here.AddrDel(nil, address(11, 1))); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+		if _, err := netlink.AddrList(nil, netlink.FAMILY_ALL); errors.Is(err, netlink.ErrDumpInterrupted) {
+			interruptions++
+		}
 		interfaces, err := List("")
+		churn.Wait()
 		eth0 := slices.IndexFunc(interfaces, func(i uplink.Interface) bool { return i.Name == "eth0" })
-		switch {
-		case eth0 < 0:
-			t.Fatalf("eth0 is not listed: %v", err)
-		case errors.Is(err, netlink.ErrDumpInterrupted):
-			return
-		case len(interfaces[eth0].Addrs) != lasting:
-			t.Fatalf("%d of %d addresses are listed, with the error %v", len(interfaces[eth0].Addrs), lasting, err)
+		if err != nil || eth0 < 0 {
+			t.Fatalf("eth0 is not listed whole: %v", err)
+		}
+		if listed := len(interfaces[eth0].Addrs); listed != lasting {
+			t.Fatalf("%d of %d addresses are listed", listed, lasting)
 		}
 	}
-	t.Error("no listing was reported as interrupted")
 }

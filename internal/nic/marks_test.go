@@ -55,7 +55,7 @@ func TestOnlyAMarkThatNetfilterSetsLeadsPastTheOverlay(t *testing.T) {
 			}
 			defer ports.Close()
 			interfaces, err := List("lw0")
-			if interfaces == nil {
+			if err != nil {
 				t.Fatal(err)
 			}
 			router := testRouter(t)

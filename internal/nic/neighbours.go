@@ -7,6 +7,7 @@ import (
 
 	"github.com/vishvananda/netlink"
 
+	"laneway/internal/nldump"
 	"laneway/internal/uplink"
 )
 
@@ -24,7 +25,7 @@ func Reannounce(before, after []uplink.Interface) (err error) {
 		return nil
 	}
 	for _, link := range left {
-		neighbours, listErr := netlink.NeighList(link.Index, netlink.FAMILY_V4)
+		neighbours, listErr := nldump.Whole(func() ([]netlink.Neigh, error) { return netlink.NeighList(link.Index, netlink.FAMILY_V4) })
 		err = errors.Join(err, listErr)
 		for _, n := range neighbours {
 			// One with flags is a routing daemon's, and a permanent one the operator's.

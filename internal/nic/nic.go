@@ -3,7 +3,6 @@ package nic
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -16,18 +15,16 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"laneway/internal/nldump"
 	"laneway/internal/uplink"
 )
 
 // List returns the host's interfaces. overlay names the daemon's own device.
-// If a change interrupts the listing, it returns what it has, and an error too.
 func List(overlay string) ([]uplink.Interface, error) {
-	links, linkErr := netlink.LinkList()
-	addrs, addrErr := netlink.AddrList(nil, netlink.FAMILY_ALL)
-	for _, err := range []error{linkErr, addrErr} {
-		if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
-			return nil, fmt.Errorf("list the interfaces: %w", err)
-		}
+	links, linkErr := nldump.Whole(netlink.LinkList)
+	addrs, addrErr := nldump.Addrs(nil)
+	if err := cmp.Or(linkErr, addrErr); err != nil {
+		return nil, fmt.Errorf("list the interfaces: %w", err)
 	}
 	const fleeting = unix.IFA_F_SECONDARY | unix.IFA_F_DEPRECATED // in IPv6 the first means temporary
 	slices.SortStableFunc(addrs, func(a, b netlink.Addr) int { return cmp.Compare(a.Flags&fleeting, b.Flags&fleeting) })
@@ -56,7 +53,7 @@ func List(overlay string) ([]uplink.Interface, error) {
 		}
 		interfaces[i] = ifc
 	}
-	return interfaces, cmp.Or(linkErr, addrErr)
+	return interfaces, nil
 }
 
 // runsOver reports whether a link is a tunnel that is tied to a device, or to one of its addresses, as Flannel's VXLAN is.

@@ -65,7 +65,7 @@ func TestRandomChangesToTheRoutes(t *testing.T) {
 					continue
 				}
 				interfaces, err := List("")
-				if interfaces == nil {
+				if err != nil {
 					t.Fatal(err)
 				}
 				fresh := uplink.New(interfaces, router, &cfg, host)

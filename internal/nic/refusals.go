@@ -9,6 +9,7 @@ import (
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
+	"laneway/internal/nldump"
 	"laneway/internal/uplink"
 )
 
@@ -26,7 +27,7 @@ func listRefusals() (map[uplink.Destination][]int64, error) {
 	request.Sockets = map[int]*nl.SocketHandle{unix.NETLINK_ROUTE: {Socket: socket}}
 	request.AddData(&nl.RtMsg{RtMsg: unix.RtMsg{Family: unix.AF_INET6}})
 	request.AddData(nl.NewRtAttr(unix.RTA_OIF, nl.Uint32Attr(uplink.LoopbackIndex)))
-	bodies, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWROUTE)
+	bodies, err := nldump.Routes(func() ([][]byte, error) { return request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWROUTE) })
 	if err != nil && !errors.Is(err, unix.EOPNOTSUPP) { // a kernel with no IPv6
 		return nil, err
 	}
@@ -38,7 +39,9 @@ func listRefusals() (map[uplink.Destination][]int64, error) {
 				return nil, err
 			}
 			key := uplink.Destination{Table: route.Table, Prefix: netip.PrefixFrom(cmp.Or(to, netip.IPv6Unspecified()), route.Bits)}
-			refusals[key] = append(refusals[key], route.Metric)
+			if !slices.Contains(refusals[key], route.Metric) {
+				refusals[key] = append(refusals[key], route.Metric)
+			}
 		}
 	}
 	return refusals, nil

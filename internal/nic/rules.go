@@ -8,13 +8,13 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"laneway/internal/nldump"
 	"laneway/internal/uplink"
 )
 
 // ListRules sums up the routing rules for some ports, of which the first is the listen port.
-// If a change interrupts the listing, it returns what it has, and an error too.
 func ListRules(ports []uint16) (rules uplink.Rules, err error) {
-	list, err := netlink.RuleList(netlink.FAMILY_ALL)
+	list, err := nldump.Whole(func() ([]netlink.Rule, error) { return netlink.RuleList(netlink.FAMILY_ALL) })
 	rules.PoolPorts = toldApart(ports, list)
 	if pool := ports[1:]; len(pool) > 0 {
 		rules.PoolEnds = []uint16{slices.Min(pool), slices.Max(pool)}

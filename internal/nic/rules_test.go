@@ -22,7 +22,7 @@ func pastTheOverlay(t *testing.T, exempt, mainRoute string) (*uplink.Set, underl
 	}
 	router := testRouter(t)
 	interfaces, err := List("eth1")
-	if interfaces != nil {
+	if err == nil {
 		router.Listed, err = ListRules([]uint16{4242, 61000, 61001, 61002})
 	}
 	if err != nil {

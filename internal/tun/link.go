@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"laneway/internal/nldump"
+
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
@@ -54,14 +56,11 @@ func toAddress(network netip.Prefix) *netlink.Addr {
 
 // removeOtherAddresses clears what an earlier certificate left on the device, as Nebula does.
 func (d *Device) removeOtherAddresses() error {
-	addrs, err := d.netlink.AddrList(d.link, netlink.FAMILY_ALL)
+	addrs, err := nldump.Whole(func() ([]netlink.Addr, error) { return d.netlink.AddrList(d.link, netlink.FAMILY_ALL) })
 	for _, a := range slices.Backward(addrs) { // secondary addresses come last, and would go with their primary
 		if bits, _ := a.Mask.Size(); !slices.Contains(d.networks, netip.PrefixFrom(toAddr(a.IP), bits)) {
 			err = errors.Join(err, d.netlink.AddrDel(d.link, &a))
 		}
-	}
-	if errors.Is(err, netlink.ErrDumpInterrupted) {
-		return nil // another device's addresses were changing
 	}
 	return err
 }

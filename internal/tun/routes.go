@@ -10,6 +10,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"laneway/internal/nldump"
 	"laneway/internal/packet"
 )
 
@@ -84,7 +85,9 @@ func (d *Device) wantedRoutes(opts Options) []route {
 // still on this device, and has another MTU, so that what the operator has done to it stays.
 func (d *Device) setRoutes(opts Options) error {
 	// A listing that fails leaves a stale route until the next reload, which is no reason to refuse a start.
-	installed, _ := d.netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{LinkIndex: d.link.Attrs().Index}, netlink.RT_FILTER_OIF)
+	installed, _ := nldump.Routes(func() ([]netlink.Route, error) {
+		return d.netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{LinkIndex: d.link.Attrs().Index}, netlink.RT_FILTER_OIF)
+	})
 	var errs []error
 	before, present := byID(d.routes, route.id), byID(installed, idOf)
 	d.routes = d.wantedRoutes(opts)

@@ -12,7 +12,7 @@ import (
 
 func TestARouteThatGoesUnannouncedIsWithdrawn(t *testing.T) {
 	t.Parallel()
-	for _, cause := range []string{"ip link set lw0 down", "ip -4 address flush lw0", "ip nexthop delete id 7"} {
+	for _, cause := range []string{"ip link set lw0 down", "ip -4 address flush lw0", "ip nexthop delete id 7", "ip address delete 192.0.2.9/32 dev lo"} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
 			nstest.Enter(t)
@@ -21,7 +21,8 @@ func TestARouteThatGoesUnannouncedIsWithdrawn(t *testing.T) {
 				nstest.Run(t, "ip nexthop add id 7 via 10.9.0.2 dev lw0")
 				nstest.Run(t, "ip route add 172.16.0.0/24 nhid 7")
 			} else {
-				nstest.Run(t, "ip route add 172.16.0.0/24 via 10.9.0.2")
+				nstest.Run(t, "ip address add 192.0.2.9/32 dev lo")
+				nstest.Run(t, "ip route add 172.16.0.0/24 via 10.9.0.2 src 192.0.2.9")
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()

@@ -3,7 +3,6 @@ package tun
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -18,6 +17,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/nic"
+	"laneway/internal/nldump"
 )
 
 // eventBacklog is how many route events can wait, and so be answered by one
@@ -88,8 +88,8 @@ func (d *Device) takesRoutes(m syscall.NetlinkMessage) bool {
 	switch m.Header.Type {
 	case unix.RTM_NEWLINK:
 		return int(nl.DeserializeIfInfomsg(m.Data).Index) == d.link.Attrs().Index
-	case unix.RTM_DELADDR:
-		return int(nl.DeserializeIfAddrmsg(m.Data).Index) == d.link.Attrs().Index
+	case unix.RTM_DELADDR: // of any device, since a route goes with its source address
+		return true
 	}
 	return m.Header.Type == unix.RTM_DELNEXTHOP
 }
@@ -104,9 +104,6 @@ func (w *routeWatch) concerns(r netlink.Route) bool {
 
 func (w *routeWatch) look() error {
 	routes, err := w.device.systemRoutes()
-	for errors.Is(err, netlink.ErrDumpInterrupted) {
-		routes, err = w.device.systemRoutes()
-	}
 	if err == nil && !reflect.DeepEqual(routes, w.current) {
 		w.current = routes
 		w.changed(slices.Clone(routes))
@@ -116,6 +113,14 @@ func (w *routeWatch) look() error {
 
 // systemRoutes reads every routing table, so that policy routing works.
 func (d *Device) systemRoutes() ([]config.UnsafeRoute, error) {
+	routes, err := nldump.Routes(d.listSystemRoutes)
+	slices.SortStableFunc(routes, func(a, b config.UnsafeRoute) int {
+		return cmp.Or(a.Prefix.Compare(b.Prefix), cmp.Compare(a.Metric, b.Metric))
+	})
+	return slices.CompactFunc(routes, func(a, b config.UnsafeRoute) bool { return a.Prefix == b.Prefix }), err
+}
+
+func (d *Device) listSystemRoutes() ([]config.UnsafeRoute, error) {
 	routes := []config.UnsafeRoute{}
 	everyTable := &netlink.Route{Table: unix.RT_TABLE_UNSPEC}
 	err := d.netlink.RouteListFilteredIter(netlink.FAMILY_ALL, everyTable, netlink.RT_FILTER_TABLE, func(r netlink.Route) bool {
@@ -124,10 +129,7 @@ func (d *Device) systemRoutes() ([]config.UnsafeRoute, error) {
 		}
 		return true
 	})
-	slices.SortStableFunc(routes, func(a, b config.UnsafeRoute) int {
-		return cmp.Or(a.Prefix.Compare(b.Prefix), cmp.Compare(a.Metric, b.Metric))
-	})
-	return slices.CompactFunc(routes, func(a, b config.UnsafeRoute) bool { return a.Prefix == b.Prefix }), err
+	return routes, err
 }
 
 // gateways lists the next hops of r that are overlay hosts reached by this device.

@@ -27,11 +27,11 @@ func addLink(t *testing.T, n int) int {
 	} {
 		nstest.Run(t, fmt.Sprintf(command, n))
 	}
-	link, err := net.InterfaceByName(fmt.Sprint("eth", n))
+	link, err := netlink.LinkByName(fmt.Sprint("eth", n))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return link.Index
+	return link.Attrs().Index
 }
 
 func TestRouteLeavesByItsLink(t *testing.T) {

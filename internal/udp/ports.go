@@ -13,11 +13,11 @@ import (
 	"fmt"
 	"hash/maphash"
 	"log/slog"
-	"net"
 	"net/netip"
 	"slices"
 	"sync/atomic"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -115,11 +115,11 @@ func Listen(opts Options) (*Ports, error) {
 
 func (p *Ports) open(opts Options) error {
 	if zone := opts.Host.Zone(); zone != "" {
-		link, err := net.InterfaceByName(zone)
+		link, err := netlink.LinkByName(zone)
 		if err != nil {
 			return fmt.Errorf("zone %q: %w", zone, err)
 		}
-		p.zone = link.Index
+		p.zone = link.Attrs().Index
 	}
 	if opts.Inherited != nil {
 		if err := p.inherit(opts.Inherited, opts.Host.Is6()); err != nil {

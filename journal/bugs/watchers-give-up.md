@@ -14,4 +14,4 @@ A failed listing of the links gave an empty `Set`, which knew nothing of `lanes.
 
 **Tests.** `TestWatchOutlastsAFullTableOfFiles` (package nic) and `TestARepairThatFailsIsTriedAgain` (package tun).
 `TestAFullTableOfFilesLiftsNoBanAndEndsNoWatcher` (e2e) has the two that were found by reading. It was written after their fix, and fails with either fault put back.
-`TestAnInterruptedListingIsKeptAndReported` (package nic) fails if a listing that a change interrupts passes for a whole one. The other callers that meet such a listing have no test of it.
+Listings that a change interrupts have [a file of their own](partial-netlink-listings.md).

@@ -22,6 +22,7 @@ import (
 	"laneway/internal/fleet/keyring"
 	"laneway/internal/fleet/store"
 	"laneway/internal/logging"
+	"laneway/internal/nldump"
 	"laneway/internal/pki"
 )
 
@@ -204,9 +205,9 @@ func (o *serveOptions) addresses(listening netip.AddrPort, overlay netip.Prefix)
 const maxOwnAddresses = 8
 
 func ownAddresses(port uint16, overlay netip.Prefix) (all []config.HostPort, err error) {
-	networks, err := net.InterfaceAddrs()
+	networks, err := nldump.Addrs(nil)
 	for _, network := range networks {
-		if own, err := netip.ParsePrefix(network.String()); err == nil && own.Addr().IsGlobalUnicast() && !overlay.Contains(own.Addr()) {
+		if own, err := netip.ParsePrefix(network.IPNet.String()); err == nil && own.Addr().IsGlobalUnicast() && !overlay.Contains(own.Addr()) {
 			all = append(all, config.HostPort{Host: own.Addr().String(), Port: port})
 		}
 	}

@@ -19,6 +19,7 @@ import (
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
+	"laneway/internal/nldump"
 )
 
 // Client is a real program that moves data over the overlay.
@@ -154,7 +155,7 @@ func (f *fetcher) serve() (stop func(), err error) {
 func (f *fetcher) listening() (found bool) {
 	_ = f.server.Do(func() error { // an error is a no
 		for _, family := range []uint8{unix.AF_INET6, unix.AF_INET} {
-			sockets, _ := netlink.SocketDiagTCP(family)
+			sockets, _ := nldump.Whole(func() ([]*netlink.Socket, error) { return netlink.SocketDiagTCP(family) })
 			found = found || slices.ContainsFunc(sockets, func(s *netlink.Socket) bool { return s.State == netlink.TCP_LISTEN && s.ID.SourcePort == f.port })
 		}
 		return nil

@@ -27,6 +27,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"laneway/internal/lab/netns"
+	"laneway/internal/nldump"
 )
 
 // Limits on a fabric's size.
@@ -240,9 +241,9 @@ func (f *Fabric) Counters(path int, d Direction) (Counters, error) {
 func (f *Fabric) QueueDrops() (forward, reverse []uint32, err error) {
 	var qdiscs []netlink.Qdisc
 	if err := f.router.Do(func() (err error) {
-		qdiscs, err = netlink.QdiscList(nil)
+		qdiscs, err = nldump.Qdiscs()
 		return err
-	}); err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) { // a new delay line interrupts it
+	}); err != nil {
 		return nil, nil, fmt.Errorf("read the paths' queues: %w", err)
 	}
 	byLink := map[uint32]uint32{}

@@ -19,6 +19,7 @@ import (
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
+	"laneway/internal/nldump"
 )
 
 // fileName is the one file that is served.
@@ -125,7 +126,7 @@ func (r Trial) connect(ctx context.Context, clients []*lab.Host, server *lab.Hos
 // setCongestion works by route, since a namespace's default can only be one of
 // the algorithms that the whole machine allows to ordinary users.
 func (r Trial) setCongestion() error {
-	routes, err := netlink.RouteList(nil, netlink.FAMILY_V4)
+	routes, err := nldump.Whole(func() ([]netlink.Route, error) { return netlink.RouteList(nil, netlink.FAMILY_V4) })
 	for _, route := range routes {
 		route.Congctl = r.Congestion
 		err = errors.Join(err, netlink.RouteReplace(&route))

@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/netip"
 
+	"laneway/internal/nldump"
+
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
@@ -85,7 +87,9 @@ func replaceRoute(devices []Device, o RouteOptions, p netip.Prefix) error {
 func (d Device) FlushRoutes() error {
 	return d.Do(func(link netlink.Link) error {
 		index := link.Attrs().Index
-		routes, err := netlink.RouteListFiltered(unix.AF_INET6, &netlink.Route{}, netlink.RT_FILTER_TABLE)
+		routes, err := nldump.Routes(func() ([]netlink.Route, error) {
+			return netlink.RouteListFiltered(unix.AF_INET6, &netlink.Route{}, netlink.RT_FILTER_TABLE)
+		})
 		for _, r := range routes {
 			here := r.LinkIndex == index && r.Gw != nil
 			for _, hop := range r.MultiPath {
@@ -93,6 +97,9 @@ func (d Device) FlushRoutes() error {
 			}
 			if here && err == nil {
 				err = netlink.RouteDel(&netlink.Route{Dst: r.Dst, Priority: r.Priority, Table: r.Table, LinkIndex: index, Gw: nextHop6})
+			}
+			if errors.Is(err, unix.ESRCH) { // it was listed twice
+				err = nil
 			}
 		}
 		return err
