@@ -24,14 +24,14 @@ const (
 // CheckGap is how often a watcher looks for a change that has passed unannounced, or tries again what has failed.
 const CheckGap = time.Second
 
-// Watch calls changed at once, and then settle after each change of an interface, address, route, next hop, rule or forwarding, until ctx ends.
+// Watch calls changed at once, and then settle after each change of an interface, address, route, next hop, rule or forwarding, or the deletion of a qdisc, until ctx ends.
 // It passes over link-local addresses and routes, and over each veth unless addressed says that it has an address.
 // Once a second it calls changed if stale says so, or if it cannot listen to the kernel.
 func Watch(ctx context.Context, settle time.Duration, addressed func(link int) bool, stale func() bool, changed func()) {
 	var rested time.Time
 	for ctx.Err() == nil {
 		// An event is only a prompt to look, so a fresh socket for each look loses nothing.
-		events, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_NEXTHOP, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE,
+		events, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_TC, unix.RTNLGRP_NEXTHOP, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE,
 			unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE, unix.RTNLGRP_IPV6_NETCONF)
 		began := time.Now()
 		changed()
@@ -90,6 +90,8 @@ func matters(m *syscall.NetlinkMessage, addressed func(link int) bool) bool {
 	case unix.RTM_NEWADDR, unix.RTM_DELADDR:
 		addr := nl.DeserializeIfAddrmsg(m.Data)
 		return addr.Family != unix.AF_INET6 || addr.Scope != unix.RT_SCOPE_LINK
+	case unix.RTM_NEWQDISC, unix.RTM_NEWTCLASS, unix.RTM_DELTCLASS, unix.RTM_NEWTFILTER, unix.RTM_DELTFILTER:
+		return false
 	case unix.RTM_NEWNETCONF, unix.RTM_DELNETCONF:
 		return changesForwarding(m.Data)
 	case unix.RTM_NEWROUTE, unix.RTM_DELROUTE:

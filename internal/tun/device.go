@@ -88,6 +88,8 @@ type Device struct {
 
 	mu     sync.Mutex
 	routes []route // those that the kernel should have
+	// qdiscChecked says that the device has been seen with no default qdisc. One that was inherited stays, as changing it loses packets.
+	qdiscChecked bool
 }
 
 // Open creates the device, or attaches to an idle persistent one, and brings it

@@ -30,7 +30,7 @@ type Repair struct {
 	Faults []string
 }
 
-// KeepUp puts back any address or route of the device that goes missing. It only ever
+// KeepUp puts back any address or route of the device that goes missing, and noqueue once a shaper is deleted. It only ever
 // adds: a route that another program has replaced stays theirs, and a device that was
 // set down stays down. It calls report after a repair, and when the faults change.
 // It blocks until ctx ends, and must return before Close.
@@ -79,6 +79,12 @@ func (d *Device) repair() (r Repair) {
 			err = errors.New("another route has taken its place")
 		}
 		note("route "+want.prefix.String(), err)
+	}
+	if !d.qdiscChecked {
+		root, err := d.rootQdisc()
+		d.qdiscChecked = err == nil && !isDefault(root)
+	} else if found, err := d.removeDefaultQdisc(); found {
+		note("qdisc "+noQdisc, err)
 	}
 	return r
 }

@@ -19,7 +19,8 @@ func (d *Device) Restore() error {
 	}
 	fd := d.queues[0].fd
 	err := unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, 0)
-	// This only tunes, and fails only where we could not set it.
+	// These only tune, and fail only where we could not set them.
+	_ = d.restoreDefaultQdisc()
 	_ = unix.IoctlSetPointerInt(fd, unix.TUNSETSTEERINGEBPF, -1)
 	if err != nil {
 		return fmt.Errorf("turn off the offloads of %s: %w", d.name, err)

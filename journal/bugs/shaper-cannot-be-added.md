@@ -1,5 +1,7 @@
 # A start script could not add a shaper to the device
 
+This fix [reordered flows, and was replaced](device-qdisc-sorts-by-dscp.md).
+
 **Found by** a tester that is a model: `field-shaper-cannot-be-added`.
 
 **How it showed.** `tc qdisc add dev DEVICE root handle 1: htb` works under Nebula. Under Laneway it failed, and the transfer was not limited.
