@@ -42,6 +42,7 @@ type parts struct {
 	edge      *edge
 	firewall  *firewall.Firewall
 	plane     *plane.Plane
+	output    *pump.Output
 	control   *control
 	mesh      *mesh.Mesh      // for the control goroutine only
 	heir      *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
@@ -74,6 +75,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		sockets.Link = edge.device.Index()
 		p.firewall.UseSockets(sockets.Accepted)
 	}
+	p.output = pump.NewOutput(edge.device, edge.ports, log.Logger, func() { p.plane.CountRefusedWrite() })
 	p.plane = plane.New(plane.Config{
 		Cipher:    cfg.Cipher,
 		Firewall:  p.firewall,
@@ -85,7 +87,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		BBRMinRTT: sockets.BBRMinRTT,
 		USO:       edge.device != nil && edge.device.Features().USO,
 		Epoch:     random.Uint64(),
-		NewIO:     pump.NewIO(edge.device, edge.ports, log.Logger),
+		NewIO:     p.output.NewIO,
 		Notify:    p.notify,
 		Alarm:     edge.planeAlarm.ringBy,
 

@@ -74,6 +74,9 @@ var refusals = [...][4]Drop{
 
 func (p *Plane) drop(why Drop, n int) { p.drops[why].Add(uint64(n)) }
 
+// CountRefusedWrite is for a write to the device that fails after IO.Deliver has returned.
+func (p *Plane) CountRefusedWrite() { p.drop(DropDevice, 1) }
+
 // Traffic counts data datagrams, and their bytes with Nebula's header and tag.
 type Traffic struct {
 	TxPackets, RxPackets, TxBytes, RxBytes uint64

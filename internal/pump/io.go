@@ -3,57 +3,55 @@ package pump
 import (
 	"errors"
 	"log/slog"
-	"sync/atomic"
+	"runtime"
 
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/mono"
-	"laneway/internal/offload"
 	"laneway/internal/plane"
 	"laneway/internal/tun"
 	"laneway/internal/udp"
 	"laneway/internal/wire"
 )
 
-// maxRefusals is how many writes with one offload must fail in a row before it is
-// given up. Fewer could be a peer's odd packets.
-const maxRefusals = 8
-
 var errNoDevice = errors.New("tun.disabled is set")
 
-// NewIO returns the maker of each thread's way to the sockets and the device, which may be nil.
-func NewIO(dev *tun.Device, ports *udp.Ports, log *slog.Logger) func() plane.IO {
-	var made atomic.Uint32
-	var slabs slabs
-	refusals := new([offload.NumKinds]atomic.Int32)
-	if dev != nil {
-		f := dev.Features()
-		for kind, on := range map[offload.Kind]bool{offload.Checksum: f.TSO || f.USO, offload.TSO: f.TSO, offload.USO: f.USO} {
-			if !on {
-				refusals[kind].Store(maxRefusals)
-			}
-		}
+// Output is the way to the sockets and the device, as far as all threads share it.
+type Output struct {
+	ports      *udp.Ports
+	device     deviceWriter
+	forwarders []*forwarder
+	slabs      slabs
+}
+
+// NewOutput takes a device that may be nil. refused is told of each write that fails after Deliver has returned.
+func NewOutput(dev *tun.Device, ports *udp.Ports, log *slog.Logger, refused func()) *Output {
+	o := &Output{ports: ports, device: newDeviceWriter(dev, log)}
+	for i := range forwarderCount() {
+		f := &forwarder{place: i * runtime.NumCPU() / forwarderCount(), device: o.device, refused: refused}
+		f.progress.L = &f.mu
+		o.forwarders = append(o.forwarders, f)
 	}
-	return func() plane.IO {
-		io := &kernelIO{writer: ports.NewWriter(), refusals: refusals, slabs: &slabs, log: log}
-		if dev != nil {
-			io.device, io.queue = dev, dev.Queues()[int(made.Add(1))%len(dev.Queues())]
-		}
-		return io
+	return o
+}
+
+// NewIO returns one thread's way out.
+func (o *Output) NewIO() plane.IO {
+	return &kernelIO{shared: o, writer: o.ports.NewWriter(), device: o.device}
+}
+
+// Drain waits until the kernel has all that was delivered.
+func (o *Output) Drain() {
+	for _, f := range o.forwarders {
+		f.drain()
 	}
 }
 
 type kernelIO struct {
+	shared  *Output
 	writer  *udp.Writer
 	batches []udp.GSOBatch
-
-	device *tun.Device
-	// queue is only a descriptor to write through. Threads use different ones so as not to share its reference count.
-	queue    *tun.Queue
-	refusals *[offload.NumKinds]atomic.Int32 // shared by all threads
-	slabs    *slabs                          // likewise
-	splitter offload.Splitter
-	log      *slog.Logger
+	device  deviceWriter
 }
 
 // Send lets only Nebula's datagrams be fragmented. Lanes fit theirs to the path.
@@ -82,36 +80,20 @@ func (io *kernelIO) Send(path plane.Path, batches []plane.GSOBatch) (dropped int
 	return dropped
 }
 
-// Deliver does the work of any offload that is switched off, or that the kernel refuses.
 func (io *kernelIO) Deliver(parts [][]byte) error {
-	if io.queue == nil {
+	if io.device.Device == nil {
 		return errNoDevice
 	}
-	kind := offload.KindOf(parts[0])
-	refusals := &io.refusals[kind]
-	refused := refusals.Load()
-	if refused >= maxRefusals {
-		return io.splitter.Split(parts, io.queue.Write)
+	ends := tun.EndsOf(parts)
+	if io.device.Owns(ends) {
+		return io.device.write(parts)
 	}
-	err := io.queue.Write(parts)
-	if err != nil && offload.IsBig(parts) {
-		io.device.PauseBigTCP(mono.Now())
-		return io.splitter.Split(parts, io.queue.Write)
-	}
-	if kind == offload.None || !errors.Is(err, unix.EINVAL) {
-		if refused > 0 && err == nil {
-			refusals.CompareAndSwap(refused, 0)
-		}
-		return err
-	}
-	if err = io.splitter.Split(parts, io.queue.Write); err == nil && refusals.Add(1) == maxRefusals {
-		io.log.Warn("The kernel refuses an offload in writes to the device, so they go without it, which is slower", "offload", kind)
-	}
-	return err
+	io.shared.forwarders[ends.Among(len(io.shared.forwarders))].add(parts)
+	return nil
 }
 
 func (io *kernelIO) BigTCP(now mono.Time) bool { return io.device.BigTCP(now) }
 
-func (io *kernelIO) BulkBuffer(size int) []byte { return io.slabs.cut(size) }
+func (io *kernelIO) BulkBuffer(size int) []byte { return io.shared.slabs.cut(size) }
 
 func (*kernelIO) Now() mono.Time { return mono.Now() }

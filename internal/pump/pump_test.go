@@ -34,7 +34,7 @@ func TestEverySocketIsServedInOrderUntilTheEnd(t *testing.T) {
 			}
 		})
 	}
-	p = plane.New(plane.Config{NewIO: NewIO(nil, ports, nil), Alarm: alarm, Notify: func(e plane.Event) bool {
+	p = plane.New(plane.Config{NewIO: NewOutput(nil, ports, nil, nil).NewIO, Alarm: alarm, Notify: func(e plane.Event) bool {
 		if e.Kind == plane.EventMessage {
 			events <- e
 		}

@@ -13,7 +13,8 @@ const blockedThreads = 6
 // process if the kernel refuses one, as it does while any job has used up the machine's. It keeps idle ones for good.
 func ReserveThreads() {
 	cores() // which sets GOMAXPROCS
-	n := runtime.GOMAXPROCS(0) + blockedThreads
+	// A forwarder keeps its thread while it waits for a P.
+	n := runtime.GOMAXPROCS(0) + blockedThreads + forwarderCount()
 	var locked, done sync.WaitGroup
 	locked.Add(n)
 	for range n {

@@ -18,7 +18,7 @@ func TestADatagramIsUnreadUntilItIsCommitted(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer ports.Close()
-	pm := &pump{plane: plane.New(plane.Config{NewIO: NewIO(nil, ports, nil)}), fail: func(err error) { t.Error(err) }}
+	pm := &pump{plane: plane.New(plane.Config{NewIO: NewOutput(nil, ports, nil, nil).NewIO}), fail: func(err error) { t.Error(err) }}
 	if pm.light, err = pm.newPool(); err != nil {
 		t.Fatal(err)
 	}

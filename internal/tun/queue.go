@@ -40,7 +40,8 @@ func (q *Queue) Read(buf []byte) (n int, err error) {
 // Write gives the kernel one packet, gathered from 1 to MaxParts parts, of which
 // the first starts with the header. Any thread may call it on any queue. The
 // kernel runs its receive path inside the call, so of two writes, the one that
-// returned before the other began is delivered first.
+// returned before the other began is delivered first. A forwarded packet's transmit ring
+// goes by the queue, so a flow must keep to one.
 //
 // Errors are bare unix.Errno values. unix.EINVAL means a malformed packet or
 // header, and unix.EIO that the device is down.

@@ -1,0 +1,106 @@
+package pump
+
+import (
+	"runtime"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxForwarders = 4
+	// forwardBacklog is how many bytes may wait for a forwarder before the workers do.
+	forwardBacklog = 1 << 20
+)
+
+func forwarderCount() int { return min(cores().cores, maxForwarders) }
+
+// A forwarder writes packets that the kernel will pass on by another link, always from the same CPU. With XPS, which most cards
+// have, that CPU picks the transmit ring, and a flow that is spread over rings is reordered. See journal/forwarded-flows.md.
+//
+// It has a goroutine only while packets wait.
+type forwarder struct {
+	place   int // among the process's CPUs
+	device  deviceWriter
+	refused func()
+
+	mu       sync.Mutex
+	progress sync.Cond
+	running  bool
+	waiting  forwardBatch
+	writing  forwardBatch // the goroutine's own
+}
+
+// forwardBatch holds copies of writes, end to end.
+type forwardBatch struct {
+	data []byte
+	ends []int
+}
+
+func (f *forwarder) add(parts [][]byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for len(f.waiting.data) >= forwardBacklog {
+		f.progress.Wait()
+	}
+	for _, part := range parts {
+		f.waiting.data = append(f.waiting.data, part...)
+	}
+	f.waiting.ends = append(f.waiting.ends, len(f.waiting.data))
+	if !f.running {
+		f.running = true
+		go f.run()
+	}
+}
+
+func (f *forwarder) run() {
+	defer stayOnCPU(f.place)()
+	parts := make([][]byte, 1)
+	for f.takeBatch() {
+		start := 0
+		for _, end := range f.writing.ends {
+			if parts[0], start = f.writing.data[start:end], end; f.device.write(parts) != nil {
+				f.refused()
+			}
+		}
+	}
+}
+
+// takeBatch reports false if nothing waits, and the goroutine must then end.
+func (f *forwarder) takeBatch() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.writing, f.waiting = f.waiting, forwardBatch{f.writing.data[:0], f.writing.ends[:0]}
+	f.running = len(f.writing.ends) > 0
+	f.progress.Broadcast()
+	return f.running
+}
+
+func (f *forwarder) drain() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for f.running {
+		f.progress.Wait()
+	}
+}
+
+// stayOnCPU keeps the goroutine on one of the CPUs that it may use. Where a sandbox forbids that, packets are still written.
+func stayOnCPU(place int) (leave func()) {
+	runtime.LockOSThread()
+	var allowed, one unix.CPUSet
+	if unix.SchedGetaffinity(0, &allowed) != nil {
+		return runtime.UnlockOSThread
+	}
+	for cpu, skip := 0, place%allowed.Count(); skip >= 0; cpu++ {
+		if allowed.IsSet(cpu) {
+			if skip--; skip < 0 {
+				one.Set(cpu)
+			}
+		}
+	}
+	_ = unix.SchedSetaffinity(0, &one)
+	return func() {
+		_ = unix.SchedSetaffinity(0, &allowed)
+		runtime.UnlockOSThread()
+	}
+}

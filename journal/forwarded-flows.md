@@ -1,0 +1,29 @@
+# One transmit ring for each forwarded flow
+
+## The problem
+
+A write to the device runs the kernel's receive path, so writes in order are delivered in order to a local socket. A forwarded packet still has a transmit ring to pass, and
+[two rings pass each other](bugs/gateway-reorders-across-rings.md). `netdev_pick_tx` asks XPS first, which goes by the writing CPU, and then `skb_tx_hash`, which goes by the device's queue.
+The drivers of most server and cloud cards turn XPS on, so curing only the second would have helped few real gateways.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Write each flow through the queue of its 5-tuple | A later fragment has no ports. Does nothing under XPS |
+| Write through the queue of the two addresses | Kept, for all writes. By itself it fails the test with XPS |
+| RPS on the device | The unit may not write to `/sys`, nor may most containers. Its backlog drops after 1,000 packets |
+| Move the worker to the flow's CPU for each write | All workers of one pair would then decrypt on one CPU. Not built |
+| Hand each write to a fixed thread, and wait | Two wake-ups for each small packet. Not built |
+| **Copy the write to a forwarder, which stays on one CPU** | Kept |
+
+There are up to four forwarders. One has a goroutine only while packets wait, so a host that is no gateway pays nothing. Workers wait once a megabyte is queued, so nothing is dropped.
+An upgrade drains them before it hands over, and the successor picks the same queues and CPUs.
+
+## Cost
+
+One more copy of each forwarded packet, and a change of CPU at the start of each burst. What one pair of addresses sends through a gateway is forwarded by one core.
+
+## What is left
+
+A packet for the host's own address that the kernel then sends on, by DNAT or out of a VXLAN, keeps its queue but not its CPU. With XPS it can still change ring.
