@@ -72,32 +72,6 @@ func TestJoinedHostsTalkAndARevocationReachesThemAll(t *testing.T) {
 	}
 }
 
-func TestAHostThatNobodyAnswersWaitsAndThenSaysSo(t *testing.T) {
-	t.Parallel()
-	f := newManagedFleet(t, lab.Options{})
-	b := f.addMachine(lab.HostOptions{Name: "b"})
-	b.write("port.yml", fmt.Sprintf("listen: {port: %d}", lab.Port))
-	f.awaitOnline(b.join(f.token()).start())
-	a := f.addMachine(lab.HostOptions{Name: "a"}).join(f.token())
-	a.write("static.yml", fmt.Sprintf("static_host_map: {%q: [%q]}", b.addr, b.Endpoint()))
-	f.authority.Kill()
-	f.lighthouse.daemon.Kill()
-
-	if a.start().pings(b, time.Second) {
-		t.Error("a admitted a peer before it had asked for the newest policy")
-	}
-	a.awaitProblem("fleet_policy", patience)
-	a.reach(b)
-	f.serve()
-	f.lighthouse.start()
-	eventually(t, patience, func() error {
-		if fleet := a.status().Host.Fleet; fleet.Freshness != "confirmed" {
-			return fmt.Errorf("%+v", fleet)
-		}
-		return nil
-	})
-}
-
 func TestSharedRulesFollowGroups(t *testing.T) {
 	t.Parallel()
 	f := newManagedFleet(t, lab.Options{IPv6: true})

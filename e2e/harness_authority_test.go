@@ -172,7 +172,12 @@ func (m *member) join(token string) *member {
 
 func (m *member) start() *member {
 	m.fleet.t.Helper()
-	m.daemon = m.fleet.spawn(m.Host, m.fleet.binary, "-config", m.dir)
+	return m.startProgram(m.fleet.binary)
+}
+
+func (m *member) startProgram(binary string) *member {
+	m.fleet.t.Helper()
+	m.daemon = m.fleet.spawn(m.Host, binary, "-config", m.dir)
 	eventually(m.fleet.t, patience, func() error {
 		s, err := m.api().Status(m.fleet.t.Context())
 		if err == nil {

@@ -93,5 +93,5 @@ func TestFleetPage(t *testing.T) {
 	render.run(strings.Replace(page("Revocation", 2), "TOKEN", token, 1))
 	render.reach(north)
 
-	north.run("dpkg --purge laneway; test -s /var/lib/laneway-fleet/ca.key; test -s /var/lib/laneway/*/fleet")
+	north.run("mv /etc/laneway /etc/nebula; dpkg --purge laneway; test -s /var/lib/laneway-fleet/ca.key; test -s /var/lib/laneway/*/fleet")
 }

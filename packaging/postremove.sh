@@ -3,9 +3,10 @@ set -e
 
 [ "$1" = purge ] || exit 0
 
-# The configuration is not the package's, and stays. If it follows a fleet, the state has its revocations and its present certificate.
-if [ -e /etc/laneway/fleet.yml ]; then
-	echo "/var/lib/laneway stays, since /etc/laneway still belongs to a fleet" >&2
+# The configuration is not the package's, and stays, wherever it is. If it follows a fleet, the state has its revocations and its present certificate.
+set -- /var/lib/laneway/*/fleet
+if [ -e "$1" ] || [ -e /var/lib/laneway/fleet ]; then
+	echo "/var/lib/laneway stays, since this host belongs to a fleet" >&2
 else
 	rm -rf /var/lib/laneway
 fi

@@ -1,9 +1,14 @@
 package api
 
+import "net/netip"
+
 // Fleet says how well a host follows its fleet's authority.
 type Fleet struct {
 	Serial    uint64    `json:"serial"` // of the policy in force
 	Freshness Freshness `json:"freshness"`
+	// LighthousesOnly says that the host admits no other new peer, and WaitsFor lists those that it has yet to compare policies with.
+	LighthousesOnly bool         `json:"lighthouses_only,omitempty"`
+	WaitsFor        []netip.Addr `json:"waits_for,omitempty"`
 	// AuthorityError says why the last request to the authority failed, and ShutOut that the authority refuses this host.
 	AuthorityError string `json:"authority_error,omitempty"`
 	ShutOut        bool   `json:"shut_out,omitempty"`
@@ -17,7 +22,7 @@ type Fleet struct {
 // Freshness says what a host knows of its policy's age.
 type Freshness string
 
-// A host is starting until the authority or a lighthouse confirms its policy, or it gives up waiting.
+// A host is starting until the authority or a lighthouse confirms its policy, or for 10 s.
 const (
 	Starting    Freshness = "starting"
 	Unconfirmed Freshness = "unconfirmed"

@@ -14,6 +14,9 @@ type Fleet struct {
 	Policy      string     // as PEM: the one that the host joined under, which pins the key of all later ones
 	Authorities []HostPort // beside those that the policy names
 	SharedRules bool
+	// AdmitUnconfirmed lets a host that reaches neither the authority nor a confirmed lighthouse admit peers 10 s after its start. It
+	// is off as one of them may have been revoked. It is for a site that must come up alone: see journal/starting-gate.md.
+	AdmitUnconfirmed bool
 }
 
 // NamesNoHost reports whether Load has failed because no file names a host's credentials.

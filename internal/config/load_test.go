@@ -115,7 +115,7 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 			Info:    LocalSocket{Enabled: true, Path: "/run/i.sock", Group: "33", Mode: 0o666},
 		},
 		State: State{"/srv/state"},
-		Fleet: Fleet{Policy: "pinned", Authorities: []HostPort{{"fleet.example.org", 4280}}},
+		Fleet: Fleet{Policy: "pinned", Authorities: []HostPort{{"fleet.example.org", 4280}}, AdmitUnconfirmed: true},
 	}
 	if diff := cmp.Diff(want, f.Config, compare); diff != "" {
 		t.Error(diff)

@@ -168,6 +168,7 @@ func settings(c *Config) []setting {
 		live("fleet.policy", &c.Fleet.Policy, text),
 		live("fleet.authorities", &c.Fleet.Authorities, oneOrMore(hostPort)),
 		live("fleet.shared_rules", &c.Fleet.SharedRules, boolean),
+		live("fleet.admit_unconfirmed", &c.Fleet.AdmitUnconfirmed, boolean),
 	}
 }
 

@@ -61,10 +61,14 @@ func (l *loaded) warnOfUnblocked(before []string) {
 	}
 }
 
-// revoke adds the sound blocklist entries of a configuration that was refused, and returns how many were new.
+// refuse notes why a configuration was refused, adds its sound blocklist entries, and returns how many were new.
 // It takes none away, and so admits nobody.
-func (s *settings) revoke(ctx context.Context) (added int) {
+func (s *settings) refuse(ctx context.Context, why error) (added int) {
 	entries, folders := config.Revocations(s.path)
+	s.lock()
+	unchanged := *s.current.Load()
+	unchanged.refusal = why.Error()
+	s.current.Store(&unchanged)
 	_ = s.parts.control.call(ctx, func(now mono.Time) { // it fails only if the daemon is stopping
 		old := s.current.Load()
 		next, cfg := *old, *old.cfg
@@ -77,7 +81,7 @@ func (s *settings) revoke(ctx context.Context) (added int) {
 			added = n
 		}
 	})
-	if added > 0 {
+	if s.unlock(); added > 0 {
 		s.current.Load().storeBlocklists(s.parts.edge.state, s.parts.log.Logger)
 	}
 	return added

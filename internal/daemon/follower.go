@@ -16,6 +16,7 @@ import (
 	"laneway/internal/fleet/gossip"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
+	"laneway/internal/lanes"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
@@ -34,7 +35,7 @@ type follower struct {
 	*settings
 	version  string
 	snapshot func(context.Context) (*api.Status, error)
-	changes  chan func(context.Context) // served by the goroutine that reloads
+	running  context.Context // the daemon's, as the services that a change restarts outlast the agent
 	stop     func()
 }
 
@@ -54,7 +55,7 @@ func basisOf(c *inForce) agentBasis {
 }
 
 func newFollower(b *backend) *follower {
-	return &follower{settings: b.settings, version: b.version, snapshot: b.snapshot, changes: make(chan func(context.Context))}
+	return &follower{settings: b.settings, version: b.version, snapshot: b.snapshot}
 }
 
 // start runs an agent, unless one runs or the host follows no fleet.
@@ -64,6 +65,7 @@ func (f *follower) start(ctx context.Context) {
 		return
 	}
 	a := agent.New(agent.Options{Daemon: f, Gate: c.member.gate, Dir: c.member.dir, Version: f.version, Log: f.parts.log.Logger})
+	f.running = ctx
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	f.parts.agent.Store(a)
@@ -90,13 +92,10 @@ func (f *follower) InForce() (*agent.State, *config.Config, *pki.Identity) {
 }
 
 func (f *follower) Change(ctx context.Context, change func(enforce func(*agent.State) error)) {
-	done := make(chan struct{})
 	select {
-	case f.changes <- func(daemon context.Context) {
-		defer close(done)
-		change(func(state *agent.State) error { return f.enforce(daemon, state) })
-	}:
-		<-done
+	case f.changing <- struct{}{}:
+		defer f.unlock()
+		change(func(state *agent.State) error { return f.enforce(f.running, state) })
 	case <-ctx.Done():
 	}
 }
@@ -105,21 +104,29 @@ func (f *follower) Change(ctx context.Context, change func(enforce func(*agent.S
 func (f *follower) enforce(ctx context.Context, state *agent.State) error {
 	old := f.current.Load()
 	next, member := *old, *old.member
-	member.state = state
-	own, material := *member.own, member.material
-	own.PKI.Blocklist, material.Blocklist = old.cfg.PKI.Blocklist, old.cfg.PKI.Blocklist // to which a refused reload may have added
+	member.state, next.member = state, &member
+	own := *member.own
+	own.PKI.Blocklist = old.cfg.PKI.Blocklist // to which a refused reload may have added
+	material := member.material
+	material.Blocklist = nil // which pki.New might refuse, and Blocking cannot
 	cfg, material := member.apply(&own, material)
+	if state.OnlyRevokesMore(old.member.state) {
+		next.id = old.id.WithRevoked(material.Revoked)
+		f.parts.dns.SetHost(next.cfg, next.id)
+		return f.putInForce(ctx, &next)
+	}
 	id, err := pki.New(material, time.Now())
 	if err != nil {
 		return err
 	}
+	id = id.Blocking(own.PKI.Blocklist)
 	if err := old.id.CheckReload(id); err != nil {
 		return err
 	}
 	if _, err := firewall.New(cfg.Firewall, id.Newest(), id.CAs()); err != nil {
 		return err
 	}
-	next.cfg, next.id, next.member, next.needRestart = config.Reloaded(old.cfg, cfg), id, &member, config.Diff(old.cfg, cfg).NeedRestart
+	next.cfg, next.id, next.needRestart = config.Reloaded(old.cfg, cfg), id, config.Diff(old.cfg, cfg).NeedRestart
 	if err := f.putInForce(ctx, &next); err != nil {
 		return err
 	}
@@ -135,8 +142,15 @@ func (f *follower) Send(ctx context.Context, messages []gossip.Message) {
 	p := f.parts
 	_ = p.control.call(ctx, func(now mono.Time) { // it fails only if the agent is being stopped
 		for _, m := range messages {
-			if !p.plane.SendService(plane.ServiceMessage{Peer: m.Peer, Service: wire.ServiceGossip, Body: m.Body}, now) && m.Call {
+			switch sent := p.plane.SendService(plane.ServiceMessage{Peer: m.Peer, Service: wire.ServiceGossip, Body: m.Body}, now); {
+			case !sent && m.Call:
 				_ = p.mesh.Connect(m.Peer, now) // the agent asks again
+			case sent && m.Ping:
+				p.mesh.Ping(m.Peer, now, func(results []lanes.PingResult, _ error) {
+					if a := p.agent.Load(); a != nil && len(results) > 0 && !results[0].Lost { // the base, which the gossip takes
+						a.Pinged(m.Peer)
+					}
+				})
 			}
 		}
 	})
@@ -164,7 +178,7 @@ func describeFleet(m *membership, a *agent.Agent) *api.Fleet {
 	if m == nil {
 		return nil
 	}
-	var s agent.Status
+	s := agent.Status{Freshness: m.gate.Freshness(), Holds: m.gate.Freshness() <= gossip.Waiting}
 	if a != nil {
 		s = a.Status()
 	}
@@ -175,7 +189,8 @@ func describeFleet(m *membership, a *agent.Agent) *api.Fleet {
 		return err.Error()
 	}
 	return &api.Fleet{
-		Serial: m.state.Policy.Serial, Freshness: [...]api.Freshness{gossip.Starting: api.Starting, gossip.Unconfirmed: api.Unconfirmed, gossip.Confirmed: api.Confirmed}[s.Freshness],
+		Serial: m.state.Policy.Serial, Freshness: [...]api.Freshness{gossip.Starting: api.Starting, gossip.Waiting: api.Unconfirmed, gossip.Unconfirmed: api.Unconfirmed, gossip.Confirmed: api.Confirmed}[s.Freshness],
+		LighthousesOnly: s.Holds, WaitsFor: s.Awaited,
 		AuthorityError: text(s.Authority), ShutOut: protocol.IsForbidden(s.Authority),
 		UpdateError: text(s.Refused), StateError: text(s.Unstored), LedgerError: text(s.Ledger),
 	}

@@ -22,11 +22,12 @@ type loaded struct {
 	id       *pki.Identity
 	state    statedir.Dir // to read from: it may not exist yet
 	member   *membership  // nil unless the host follows a fleet
+	left     *leftFleet   // nil unless it has done so before
 	warnings []string
 }
 
 // read returns all that the files and the state directory hold, but for the identity.
-func read(path string, running *membership) (*loaded, pki.Material, error) {
+func read(path string, before memory) (*loaded, pki.Material, error) {
 	file, err := config.Load(path)
 	if err != nil {
 		return nil, pki.Material{}, err
@@ -34,7 +35,7 @@ func read(path string, running *membership) (*loaded, pki.Material, error) {
 	l := &loaded{file: file, state: statedir.Find(file.Config.State.Dir, path), warnings: []string{}}
 	material, err := pki.Read(file.Config.PKI)
 	if err == nil {
-		l.member, err = l.readMembership(path, material, running)
+		err = l.readFleet(path, material, before)
 	}
 	if err != nil {
 		return nil, material, file.Locate(err)
@@ -43,14 +44,17 @@ func read(path string, running *membership) (*loaded, pki.Material, error) {
 }
 
 // load makes every check that needs no device or socket, so that a start, a
-// reload and -test refuse the same files. running is nil but in a reload, and blocklists but in that or an upgrade.
-func load(path string, running *membership, blocklists config.FolderBlocklists) (*loaded, error) {
-	l, material, err := read(path, running)
+// reload and -test refuse the same files.
+func load(path string, before memory) (*loaded, error) {
+	l, material, err := read(path, before)
 	if err != nil {
 		return nil, err
 	}
 	file := l.file
 	cfg, material := l.member.apply(file.Config, material)
+	if l.left != nil {
+		material.Revoked, l.warnings = l.left.state.Revoked(), append(l.warnings, l.left.warning())
+	}
 	id, err := pki.New(material, time.Now())
 	if err != nil {
 		return nil, file.Locate(err)
@@ -74,10 +78,10 @@ func load(path string, running *membership, blocklists config.FolderBlocklists) 
 	for _, skipped := range id.Skipped() {
 		l.warnings = append(l.warnings, file.Locate(skipped).Error())
 	}
-	if blocklists == nil { // a running daemon knows better than its record, which a full disk leaves outdated
-		blocklists = l.recallBlocklists()
+	if before.blocklists == nil { // a running daemon knows better than its record, which a full disk leaves outdated
+		before.blocklists = l.recallBlocklists()
 	}
-	l.keepUnmounted(blocklists)
+	l.keepUnmounted(before.blocklists)
 	if err := l.id.CheckOwn(time.Now()); err != nil {
 		l.warnings = append(l.warnings, file.Problem("pki.cert", "%v", err).String())
 	}
@@ -108,7 +112,7 @@ func (l *loaded) logWarnings(log *slog.Logger) {
 // Test checks a configuration and its certificates, and prints it without secrets.
 // The verdict and the warnings are comments, so the output is YAML. With strict, a warning fails the test.
 func Test(path string, strict bool, out io.Writer) error {
-	l, err := load(path, nil, nil)
+	l, err := load(path, memory{})
 	if err != nil {
 		return err
 	}

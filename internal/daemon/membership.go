@@ -2,11 +2,18 @@ package daemon
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/agent"
+	"laneway/internal/fleet/gossip"
 	"laneway/internal/pki"
 	"laneway/internal/statedir"
 )
@@ -17,30 +24,56 @@ type membership struct {
 	own      *config.Config
 	material pki.Material
 	dir      statedir.Dir
-	gate     *agent.Gate // the same for as long as the host follows a fleet
+	gate     *agent.Gate // the same for as long as the host follows one fleet
 }
 
-// readMembership returns nil for a host that follows no fleet. running is that of a daemon which reloads, or nil.
-func (l *loaded) readMembership(path string, m pki.Material, running *membership) (*membership, error) {
-	cfg := l.file.Config
+// leftFleet is what a host keeps of a fleet that its configuration no longer names. It is immutable.
+type leftFleet struct {
+	state *agent.State
+	dir   statedir.Dir
+}
+
+func (f *leftFleet) warning() string {
+	return "fleet.policy is missing, so this host no longer follows its fleet, whose last blocklist stays in force: " +
+		"put fleet.yml back or run 'laneway join', or to leave the fleet, delete " + agent.StoredAt(f.dir) + " and restart"
+}
+
+// readFleet sets member or left, or neither.
+func (l *loaded) readFleet(path string, m pki.Material, before memory) error {
+	cfg, dir := l.file.Config, l.state
+	if info, err := os.Stat(path); dir == statedir.None && err == nil && info.IsDir() {
+		dir = statedir.Dir(filepath.Join(path, "state")) // a member needs one, and its directory is its own
+	}
 	if cfg.Fleet.Policy == "" {
-		return nil, nil
+		l.readLeftFleet(dir, m, before.fleet)
+		return nil
 	}
 	state, err := agent.NewState(cfg.Fleet, m.Certs)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	member := &membership{own: cfg, material: m, dir: l.state, gate: new(agent.Gate)}
-	if info, err := os.Stat(path); member.dir == statedir.None && err == nil && info.IsDir() {
-		member.dir = statedir.Dir(filepath.Join(path, "state")) // a member needs one, and its directory is its own
-	}
-	if member.state, err = state.Recall(member.dir); err != nil {
+	if state, err = state.Recall(dir); err != nil {
 		l.warnings = append(l.warnings, "the fleet's last policy and certificate are forgotten: "+err.Error())
 	}
-	if running != nil {
-		member.state, member.gate = member.state.Keep(running.state), running.gate
+	l.member = &membership{state: state.Keep(before.fleet), own: cfg, material: m, dir: dir, gate: before.gate}
+	if before.gate == nil || before.fleet != nil && !state.SameFleet(before.fleet) {
+		l.member.gate = agent.NewGate(gossip.Starting)
 	}
-	return member, nil
+	return nil
+}
+
+func (l *loaded) readLeftFleet(dir statedir.Dir, m pki.Material, state *agent.State) {
+	if state == nil {
+		var err error
+		// Any user may test a configuration, and a daemon that cannot use its state directory says so elsewhere.
+		if state, err = agent.Stored(dir); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.ENOTDIR) {
+			l.warnings = append(l.warnings, "a fleet's last blocklist is forgotten: "+err.Error())
+		}
+	}
+	// A host that has moved to another network has no use for it.
+	if state != nil && slices.ContainsFunc(m.CAs, func(ca cert.Certificate) bool { return slices.Contains(state.Policy.Lineage, pki.Fingerprint(ca)) }) {
+		l.left = &leftFleet{state, dir}
+	}
 }
 
 // apply lays what the fleet says over a host's own configuration and credentials. m may be nil.
@@ -52,24 +85,18 @@ func (m *membership) apply(cfg *config.Config, material pki.Material) (*config.C
 	return m.state.Apply(cfg, material)
 }
 
-// loadToStart is load for a new process. A member first renews a certificate that has ended, and unless
-// it takes over from a running daemon, it admits only lighthouses until it knows the newest policy.
-func loadToStart(ctx context.Context, opts Options, blocklists config.FolderBlocklists) (*loaded, error) {
-	l, err := load(opts.ConfigPath, nil, blocklists)
+// loadToStart is load for a new process. A member first renews a certificate that has ended.
+func loadToStart(ctx context.Context, opts Options, before memory) (*loaded, error) {
+	l, err := load(opts.ConfigPath, before)
 	if err != nil {
-		if l, err = loadRenewed(ctx, opts, blocklists, err); err != nil {
-			return nil, err
-		}
-	}
-	if m := l.member; m != nil && !opts.Handover {
-		m.gate.Close(m.state.Lighthouses(m.own, l.id))
+		return loadRenewed(ctx, opts, before, err)
 	}
 	return l, nil
 }
 
 // loadRenewed returns failure, unless the host is a member whose certificate has ended.
-func loadRenewed(ctx context.Context, opts Options, blocklists config.FolderBlocklists, failure error) (*loaded, error) {
-	l, _, err := read(opts.ConfigPath, nil)
+func loadRenewed(ctx context.Context, opts Options, before memory, failure error) (*loaded, error) {
+	l, _, err := read(opts.ConfigPath, before)
 	if err != nil || l.member == nil {
 		return nil, failure
 	}
@@ -81,6 +108,6 @@ func loadRenewed(ctx context.Context, opts Options, blocklists config.FolderBloc
 	if renewed == m.state {
 		return nil, failure
 	}
-	m.state = renewed
-	return load(opts.ConfigPath, m, blocklists)
+	before.fleet = renewed
+	return load(opts.ConfigPath, before)
 }

@@ -11,7 +11,7 @@ import (
 
 // Preflight checks a configuration against this machine, with no daemon.
 func Preflight(ctx context.Context, path string) ([]api.Finding, error) {
-	l, err := load(path, nil, nil)
+	l, err := load(path, memory{})
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/api"
-	"laneway/internal/config"
 	"laneway/internal/logging"
 	"laneway/internal/metrics"
 	"laneway/internal/mono"
@@ -65,17 +64,19 @@ func Run(ctx context.Context, opts Options) (err error) {
 	defer d.close()
 
 	var (
-		old        *upgrade.Predecessor
-		blocklists config.FolderBlocklists
+		old    *upgrade.Predecessor
+		before memory
 	)
 	if opts.Handover {
 		defer func() { old.Refuse(err) }()
 		if old, err = upgrade.Join(); err != nil {
 			return err
 		}
-		blocklists = old.Blocklists
+		if before, err = inheritMemory(&old.Setup); err != nil {
+			return err
+		}
 	}
-	first, err := loadToStart(ctx, opts, blocklists)
+	first, err := loadToStart(ctx, opts, before)
 	if err != nil {
 		return err
 	}
@@ -85,7 +86,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 		return err
 	}
 	d.edge.state = first.createState(d.log.Logger)
-	current := &inForce{cfg: first.config(), id: first.id, member: first.member, blocklists: first.file.Blocklists}
+	current := &inForce{cfg: first.config(), id: first.id, member: first.member, left: first.left, blocklists: first.file.Blocklists}
 	current.storeBlocklists(d.edge.state, d.log.Logger)
 	d.edge.links, d.edge.systemRoutes = d.edge.findLinks(current.cfg), d.edge.findSystemRoutes(current.cfg)
 	p, err := assemble(current.cfg, current.id, d.edge, d.Version, d.log)
@@ -190,7 +191,10 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 		<-settled // until then a predecessor would take this process's exit for a failure, and carry on beside its successor
 		for next == nil && ctx.Err() == nil {
 			if answer := settings.follow(ctx, d.hangups, upgrades); answer != nil {
-				next = d.prepare(ctx, p, settings.current.Load(), answer)
+				settings.lock() // and for good if the successor has taken what is now in force
+				if next = d.prepare(ctx, p, settings.current.Load(), answer); next == nil {
+					settings.unlock()
+				}
 			}
 		}
 		// A successor must find the ports of these listeners free.

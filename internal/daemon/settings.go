@@ -27,6 +27,7 @@ type inForce struct {
 	id          *pki.Identity
 	blocklists  config.FolderBlocklists
 	member      *membership // nil unless the host follows a fleet
+	left        *leftFleet  // nil unless it has done so before
 	needRestart []string
 	turnedDown  []string // what the kernel or a listener would not do
 	refusal     string   // why the latest reload failed, if it did
@@ -42,6 +43,8 @@ type settings struct {
 	fleet    *follower
 	current  atomic.Pointer[inForce]
 	requests chan chan reloaded
+	// changing is the lock of whoever replaces current. No file is read or written under it but for an upgrade, as revocations wait for it.
+	changing chan struct{}
 
 	stopWatching func()
 }
@@ -52,10 +55,13 @@ type reloaded struct {
 }
 
 func newSettings(path string, p *parts, current *inForce) *settings {
-	s := &settings{path: path, parts: p, requests: make(chan chan reloaded), stopWatching: func() {}}
+	s := &settings{path: path, parts: p, requests: make(chan chan reloaded), changing: make(chan struct{}, 1), stopWatching: func() {}}
 	s.current.Store(current)
 	return s
 }
+
+func (s *settings) lock()   { s.changing <- struct{}{} }
+func (s *settings) unlock() { <-s.changing }
 
 // begin starts the watchers and listeners, which close ends.
 func (s *settings) begin(ctx context.Context) {
@@ -86,8 +92,6 @@ func (s *settings) follow(ctx context.Context, hangups <-chan os.Signal, upgrade
 			s.reload(ctx)
 		case answer := <-s.requests:
 			answer <- s.reload(ctx)
-		case change := <-s.fleet.changes:
-			change(ctx)
 		case answer := <-upgrades:
 			return answer
 		case <-ctx.Done():
@@ -109,36 +113,45 @@ func (s *settings) request(ctx context.Context) (*api.Reload, error) {
 }
 
 func (s *settings) reload(ctx context.Context) reloaded {
-	report, err := s.apply(ctx)
+	report, err := s.loadAndApply(ctx)
 	if err != nil {
-		unchanged := *s.current.Load()
-		unchanged.refusal = err.Error()
-		s.current.Store(&unchanged)
-		if added := s.revoke(ctx); added > 0 {
+		if added := s.refuse(ctx, err); added > 0 {
 			s.parts.log.Error("Reload refused, but its new blocklist entries are in force", "entries", added, "error", err)
 			return reloaded{err: fmt.Errorf("reload refused, and only the blocklist has grown, by %d: %w", added, err)}
 		}
 		s.parts.log.Error("Reload refused, and nothing has changed", "error", err)
 		return reloaded{err: fmt.Errorf("reload refused, and nothing has changed: %w", err)}
 	}
+	s.current.Load().storeBlocklists(s.parts.edge.state, s.parts.log.Logger)
 	s.parts.log.Info("Reloaded", "applied", report.Applied, "need_restart", report.NeedRestart)
 	return reloaded{report: report}
 }
 
+func (s *settings) loadAndApply(ctx context.Context) (*api.Reload, error) {
+	for {
+		old := s.current.Load()
+		l, err := load(s.path, old.memory())
+		if err != nil {
+			return nil, err
+		}
+		if s.lock(); s.current.Load() == old {
+			defer s.unlock()
+			return s.apply(ctx, l)
+		}
+		s.unlock() // the fleet has sent something meanwhile
+	}
+}
+
 // apply makes every check before any change. What the kernel or a listener
 // refuses after that is a warning, and the next reload tries it again.
-func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
+func (s *settings) apply(ctx context.Context, l *loaded) (*api.Reload, error) {
 	p, old := s.parts, s.current.Load()
-	l, err := load(s.path, old.member, old.blocklists)
-	if err != nil {
-		return nil, err
-	}
 	if err := old.id.CheckReload(l.id); err != nil {
 		return nil, l.file.Locate(err)
 	}
 	cfg := l.config()
 	changes := config.Diff(old.cfg, cfg)
-	next := &inForce{cfg: config.Reloaded(old.cfg, cfg), id: l.id, member: l.member, blocklists: l.file.Blocklists, needRestart: changes.NeedRestart}
+	next := &inForce{cfg: config.Reloaded(old.cfg, cfg), id: l.id, member: l.member, left: l.left, blocklists: l.file.Blocklists, needRestart: changes.NeedRestart}
 
 	s.fleet.closeUnlessItSuits(next)
 	defer s.fleet.start(ctx)
@@ -146,7 +159,6 @@ func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
 		return nil, l.file.Locate(err)
 	}
 	p.log.Reload(next.cfg.Logging)
-	next.storeBlocklists(p.edge.state, p.log.Logger)
 	l.warnOfUnblocked(old.cfg.PKI.Blocklist)
 	l.logWarnings(p.log.Logger)
 	trouble := s.noteTurnedDown(slices.Concat(

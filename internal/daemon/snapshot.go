@@ -119,6 +119,9 @@ func (b *backend) describeHost(peers []api.Peer, now mono.Time, wall time.Time) 
 	h.Punches = c.cfg.Punchy.Punch && c.cfg.Punchy.Respond
 	h.Lighthouses = describeLighthouses(c.cfg.Lighthouse.Hosts, peers)
 	h.ReloadError, h.NeedRestart, h.NotInForce = c.refusal, c.needRestart, c.turnedDown
+	if c.left != nil {
+		h.NotInForce = append(slices.Clip(h.NotInForce), c.left.warning())
+	}
 	h.Fleet = describeFleet(c.member, b.parts.agent.Load())
 	if err := c.id.CheckOwn(wall); err != nil {
 		h.Distrusted = err.Error()

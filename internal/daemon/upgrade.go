@@ -105,7 +105,7 @@ func checkSettings(old map[string]string, cfg *config.Config, id *pki.Identity) 
 
 // prepare starts the binary that is now at this one's path, and waits until it is ready. If that fails it answers, and returns nil.
 func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answer chan<- upgraded) *succession {
-	setup := handover.Setup{Settings: boundSettings(current.cfg, current.id), Descriptors: d.edge.descriptors(), Blocklists: current.blocklists}
+	setup := handover.Setup{Settings: boundSettings(current.cfg, current.id), Descriptors: d.edge.descriptors(), Blocklists: current.blocklists, Fleet: current.memory().fleetToHandOver()}
 	setup.Descriptors.API = d.socket.fd
 	if d.edge.device != nil {
 		setup.Routes = d.edge.device.Routes()
@@ -123,6 +123,11 @@ func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answe
 		warmHeap(len(setup.Certs) * savedMemory)
 		d.log.Info("Upgrading", "program", program)
 		next.Successor, err = upgrade.Start(ctx, []string{program, "-config", d.ConfigPath, "-" + HandoverFlag}, setup)
+	}
+	if err == nil {
+		if err = current.checkFleetSource(next.Successor); err != nil {
+			next.Abort()
+		}
 	}
 	if err != nil {
 		_ = d.edge.tuneSockets(current.cfg) // the successor may have given them its own settings

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"fmt"
 	"strings"
 
 	"laneway/internal/api"
@@ -42,9 +43,16 @@ func fleetPolicy(f *api.Fleet) api.Finding {
 	switch {
 	case f.UpdateError != "":
 		return c.is(api.Failure, "check this host's clock and version, and install a certificate with other addresses by hand, as pki.cert", "This host refuses what the fleet has sent, and has policy %d: %s.", f.Serial, oneLine(f.UpdateError))
+	case f.Freshness == api.Unconfirmed && f.LighthousesOnly:
+		until := "it has fetched the newer one that another host has"
+		if len(f.WaitsFor) > 0 {
+			until = fmt.Sprintf("it hears from the authority, from a confirmed lighthouse, or from each of the lighthouses %v", f.WaitsFor)
+		}
+		return c.is(api.Failure, "start the authority or the lighthouses, and see the status of any that runs; if they are gone, set fleet.admit_unconfirmed on a lighthouse or here, and reload",
+			"Policy %d may lack a revocation, so this host admits only lighthouses until %s.", f.Serial, until)
 	case f.Freshness == api.Unconfirmed:
 		return c.is(api.Warning, "let this host reach the authority or a lighthouse that has joined",
-			"Nobody has confirmed that policy %d is the newest, so this host may admit one that has been revoked. While a lighthouse has a newer one, it admits no new peer.", f.Serial)
+			"Nobody has confirmed that policy %d is the newest, so this host may admit one that has been revoked.", f.Serial)
 	}
 	return c.ok("The fleet's policy %d is in force.", f.Serial)
 }

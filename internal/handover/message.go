@@ -35,6 +35,8 @@ type Message struct {
 	State   *State
 	// Release is the successor's version, with StepReady.
 	Release string
+	// ReadsFleet says, with StepReady, that the successor has taken Setup.Fleet.
+	ReadsFleet bool
 	// ReadsPacked says that the sender can read a State that is Packed, whose lists of flows follow the message.
 	ReadsPacked, Packed bool
 	// ReadsMore says that the sender can read a State in several messages. Each but the last has More, and each but the first only Peers.

@@ -29,6 +29,14 @@ type Setup struct {
 	Routes []Route
 	// Blocklists are the entries that each subfolder of the config gave, as it may no longer be mounted.
 	Blocklists map[string][]string
+	// Fleet is nil if the host has followed none.
+	Fleet *Fleet
+}
+
+// Fleet is what a host has from its fleet, which the disk may lack.
+type Fleet struct {
+	State     []byte // as agent.State encodes it
+	Freshness uint8  // a gossip.Freshness
 }
 
 // Route is how the kernel tells a route from the others.

@@ -26,6 +26,7 @@ type Identity struct {
 	key        []byte
 	pool       *cert.CAPool
 	blocklist  []string
+	revoked    []string
 	trust      Trust
 	skipped    []error
 	admit      func(*Peer) error
@@ -38,6 +39,7 @@ type Material struct {
 	Key               []byte
 	Curve             cert.Curve
 	Blocklist         []string
+	Revoked           []string     // refused like the blocklist, but left out of Trust, since hosts need not agree on them
 	InitiatingVersion cert.Version // 0 means the lowest version held
 	Skipped           []error      // for each certificate of a newer kind that was left out
 	// Admit, if set, has the last word on a certificate that a handshake brings. It does not judge live tunnels.
@@ -46,7 +48,7 @@ type Material struct {
 
 // New checks that the parts belong together and are usable at now.
 func New(m Material, now time.Time) (*Identity, error) {
-	pool, err := NewPool(m.CAs, m.Blocklist, now)
+	pool, err := NewPool(m.CAs, slices.Concat(m.Blocklist, m.Revoked), now)
 	if err != nil {
 		return nil, fmt.Errorf("pki.ca: %w", err)
 	}
@@ -56,7 +58,7 @@ func New(m Material, now time.Time) (*Identity, error) {
 				fingerprint, ca.Certificate.Name())
 		}
 	}
-	id := &Identity{key: m.Key, pool: pool, blocklist: m.Blocklist, trust: summarise(pool, m.Blocklist), skipped: m.Skipped, admit: m.Admit}
+	id := &Identity{key: m.Key, pool: pool, blocklist: m.Blocklist, revoked: m.Revoked, trust: summarise(pool, m.Blocklist), skipped: m.Skipped, admit: m.Admit}
 	for _, c := range m.Certs {
 		if err := id.add(c, now); err != nil {
 			return nil, fmt.Errorf("pki.cert: %w", err)

@@ -69,10 +69,17 @@ func (id *Identity) Blocking(fingerprints []string) *Identity {
 	next := *id
 	all := slices.DeleteFunc(slices.Concat(id.blocklist, fingerprints), func(f string) bool { return id.pool.CAs[f] != nil })
 	slices.Sort(all)
-	next.blocklist, next.pool = slices.Compact(all), cert.NewCAPool()
+	next.blocklist = slices.Compact(all)
+	next.trust = summarise(id.pool, next.blocklist)
+	return next.WithRevoked(id.revoked)
+}
+
+// WithRevoked returns this identity with another Material.Revoked.
+func (id *Identity) WithRevoked(fingerprints []string) *Identity {
+	next := *id
+	next.revoked, next.pool = fingerprints, cert.NewCAPool()
 	next.pool.CAs = id.pool.CAs
-	block(next.pool, next.blocklist)
-	next.trust = summarise(next.pool, next.blocklist)
+	block(next.pool, slices.Concat(id.blocklist, fingerprints))
 	return &next
 }
 

@@ -47,7 +47,7 @@ func Join() (*Predecessor, error) {
 // TakeOver has the old process stop, and gives its state and peers to install, which must send
 // nothing. If it returns nil, the sessions belong to this process.
 func (p *Predecessor) TakeOver(release string, install func(*handover.State, iter.Seq[*handover.Peer]) error) error {
-	m, err := p.answer(handover.Message{Step: handover.StepReady, Release: release})
+	m, err := p.answer(handover.Message{Step: handover.StepReady, Release: release, ReadsFleet: true})
 	if err != nil {
 		return err
 	}

@@ -37,10 +37,21 @@ const (
 	perConn = 5 * time.Microsecond
 )
 
+// FleetSource says where a program finds what the host has had from its fleet.
+type FleetSource int
+
+// Programs before 0.2.0 know no fleets, and that release reads only the disk.
+const (
+	FleetUnknown FleetSource = iota
+	FleetFromDisk
+	FleetFromSetup
+)
+
 // Successor is the old process's view of the new one.
 type Successor struct {
 	// Release is the new binary's version.
 	Release string
+	Fleet   FleetSource
 	Process *os.Process
 
 	pidFD  int
@@ -92,6 +103,12 @@ func Start(ctx context.Context, command []string, setup handover.Setup) (*Succes
 		return nil, err
 	}
 	s.Release = ready.Release
+	switch {
+	case ready.ReadsFleet:
+		s.Fleet = FleetFromSetup
+	case ready.ReadsMore: // which was released with fleets
+		s.Fleet = FleetFromDisk
+	}
 	return s, nil
 }
 

@@ -113,3 +113,4 @@ fleet:
   policy: pinned
   authorities: ["fleet.example.org:4280"]
   shared_rules: false
+  admit_unconfirmed: true

@@ -1,6 +1,6 @@
 // Package agent is the part of a daemon that follows a fleet. It keeps a request open to the authority,
 // which answers with new policies and certificates, and it gossips with peers in case that cannot be reached.
-// No tunnel waits for either, but for the moments in which the Gate is closed.
+// No tunnel waits for either, but for a new one while the Gate is closed.
 package agent
 
 import (
@@ -10,16 +10,18 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/gossip"
+	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/pki"
 	"laneway/internal/statedir"
 )
 
-// maxQueued bounds the gossip that waits to be read. What is dropped is sent again.
-const maxQueued = 1024
+// These bound the gossip and the answers to pings that wait to be read. What is dropped is sent again.
+const maxQueued, maxPinged = 1024, 16
 
 // Daemon is the running host. Its methods return early once ctx has ended.
 type Daemon interface {
@@ -27,7 +29,7 @@ type Daemon interface {
 	InForce() (*State, *config.Config, *pki.Identity)
 	// Change runs f while no reload or upgrade does. f may call enforce, which puts a state in force or changes nothing.
 	Change(ctx context.Context, f func(enforce func(*State) error))
-	// Send sends gossip, and Peers lists those that can be sent any.
+	// Send sends gossip, and calls Agent.Pinged for each ping that is answered. Peers lists those that can be sent any.
 	Send(ctx context.Context, messages []gossip.Message)
 	Peers() []netip.Addr
 	Problems(ctx context.Context) []protocol.Problem
@@ -36,7 +38,7 @@ type Daemon interface {
 // Options says what to run.
 type Options struct {
 	Daemon Daemon
-	// Gate is closed if the host has just started. The agent opens and closes it from then on.
+	// Gate says what the host knows so far. The agent opens and closes it from then on.
 	Gate    *Gate
 	Dir     statedir.Dir
 	Version string
@@ -46,19 +48,27 @@ type Options struct {
 // Status says how well a host follows its fleet. An error is nil while all is well.
 type Status struct {
 	Freshness gossip.Freshness
-	Authority error // of the last request
-	Refused   error // why the last policy or certificate is not in force
-	Unstored  error // why the state in force is not on disk
-	Ledger    error // why a lighthouse cannot keep the ledger
+	Holds     bool         // the gate is closed
+	Awaited   []netip.Addr // the lighthouses that it waits for
+	Authority error        // of the last request
+	Refused   error        // why the last policy or certificate is not in force
+	Unstored  error        // why the state in force is not on disk
+	Ledger    error        // why a lighthouse cannot keep the ledger
 }
 
 // Agent is safe for concurrent use.
 type Agent struct {
 	Options
 	// inbox holds peers' messages. One with no body stands for a new tunnel.
-	inbox chan gossip.Message
-	// synced tells the gossip that what the authority had is now in force.
+	inbox  chan gossip.Message
+	pinged chan netip.Addr
+	// synced tells the gossip that the authority's blocklist is now in force.
 	synced chan struct{}
+	// refused is the newest policy of which only the blocklist was put in force.
+	refused atomic.Pointer[policy.Signed]
+
+	changed, written chan struct{}
+	lastWrite        atomic.Pointer[write]
 
 	mu     sync.Mutex
 	status Status
@@ -66,24 +76,30 @@ type Agent struct {
 
 // New returns an agent that is yet to run.
 func New(o Options) *Agent {
-	a := &Agent{Options: o, inbox: make(chan gossip.Message, maxQueued), synced: make(chan struct{}, 1)}
-	if !o.Gate.closed() {
-		a.status.Freshness = gossip.Confirmed
+	freshness := o.Gate.Freshness()
+	return &Agent{
+		Options: o, inbox: make(chan gossip.Message, maxQueued), pinged: make(chan netip.Addr, maxPinged),
+		synced: make(chan struct{}, 1), changed: make(chan struct{}, 1), written: make(chan struct{}, 1),
+		status: Status{Freshness: freshness, Holds: freshness <= gossip.Waiting},
 	}
-	return a
 }
 
-// Run follows the fleet until ctx ends.
+// Run follows the fleet until ctx ends, and returns once the last state has been written.
 func (a *Agent) Run(ctx context.Context) {
-	// The disk may lack a certificate that was renewed for this start, and the status should say at once if it takes none.
-	a.Daemon.Change(ctx, func(func(*State) error) {
-		state, _, _ := a.Daemon.InForce()
-		a.store(state)
-	})
+	following, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var both sync.WaitGroup
 	both.Go(func() { a.gossip(ctx) })
 	both.Go(func() { a.followAuthority(ctx) })
-	both.Wait()
+	go func() { both.Wait(); stop() }()
+	a.storeSoon() // the disk may lack a certificate that was renewed for this start, or a policy that was handed over
+	a.keepStored(following)
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }
 
 // Hear takes a peer's gossip, and does not block.
@@ -98,6 +114,14 @@ func (a *Agent) Hear(peer netip.Addr, body []byte) (queued bool) {
 
 // Met is for a new tunnel, and does not block.
 func (a *Agent) Met(peer netip.Addr) { a.Hear(peer, nil) }
+
+// Pinged is for a lighthouse that has answered the ping of a gossip.Message, and does not block.
+func (a *Agent) Pinged(lighthouse netip.Addr) {
+	select {
+	case a.pinged <- lighthouse:
+	default:
+	}
+}
 
 // Status returns a copy.
 func (a *Agent) Status() Status {
@@ -116,8 +140,9 @@ func (a *Agent) note(field *error, err error, message string) {
 	*field = err
 }
 
-// take puts an update in force, and then on disk. An empty one tries the disk again.
-func (a *Agent) take(ctx context.Context, u *protocol.Update) (err error) {
+// take puts in force as much of an update as the host can use, which is at least a signed policy's blocklist. It
+// reports whether that much is, and why the rest is not. An empty update tries the disk again.
+func (a *Agent) take(ctx context.Context, u *protocol.Update) (blocks bool, err error) {
 	a.Daemon.Change(ctx, func(enforce func(*State) error) {
 		before, _, _ := a.Daemon.InForce()
 		try := func(u *protocol.Update) error {
@@ -127,23 +152,24 @@ func (a *Agent) take(ctx context.Context, u *protocol.Update) (err error) {
 			}
 			return enforce(next)
 		}
-		if err = try(u); err != nil && u.Certificate != "" {
-			_ = try(&protocol.Update{Policy: u.Policy}) // a certificate that is refused must not hold up a revocation
+		err = try(u)
+		if blocks = err == nil || u.Certificate != "" && try(&protocol.Update{Policy: u.Policy}) == nil; !blocks {
+			if p, err := policy.Open(u.Policy, before.Policy.Key); err == nil {
+				next := before.revoking(p.Blocklist)
+				if blocks = next == before || enforce(next) == nil; blocks {
+					a.refused.Store(p)
+				}
+			}
 		}
 		a.note(&a.status.Refused, err, "What the fleet has sent is refused")
-		state, _, id := a.Daemon.InForce()
-		if state != before {
+		if state, _, id := a.Daemon.InForce(); !state.OnlyRevokesMore(before) {
 			a.Log.Info("Following the fleet", "serial", state.Policy.Serial, "expires", id.Newest().NotAfter())
 		}
-		if state != before || a.Status().Unstored != nil {
-			a.store(state)
+		if state, _, _ := a.Daemon.InForce(); state != before || a.Status().Unstored != nil {
+			a.storeSoon()
 		}
 	})
-	return cmp.Or(err, ctx.Err())
-}
-
-func (a *Agent) store(s *State) {
-	a.note(&a.status.Unstored, s.store(a.Dir), "The fleet's policy and certificate are in force, but not on disk")
+	return blocks, cmp.Or(err, ctx.Err())
 }
 
 // newClient returns a client for the authorities that a host knows of at the time of each connection.

@@ -4,27 +4,45 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
-	"sync/atomic"
+	"sync"
 
+	"laneway/internal/fleet/gossip"
 	"laneway/internal/pki"
 )
 
-var errHeld = errors.New("this host admits only lighthouses while it fetches the fleet's newest policy")
+var errHeld = errors.New("this host admits only lighthouses until it has the fleet's newest policy")
 
-// Gate refuses new tunnels while a host may lack a revocation. The zero Gate is open.
-type Gate struct{ only atomic.Pointer[[]netip.Addr] }
+// Gate refuses new tunnels while a host may lack a revocation. It outlasts an agent, and tells the next
+// what the host knew. The zero Gate is that of a host which is starting, and admits nobody.
+type Gate struct {
+	mu          sync.Mutex
+	freshness   gossip.Freshness // it is open above Waiting
+	lighthouses []netip.Addr     // which pass even so
+}
 
-// Close admits only the hosts at some overlay addresses.
-func (g *Gate) Close(except []netip.Addr) { g.only.Store(&except) }
+// NewGate returns the gate of a host that knows so much.
+func NewGate(freshness gossip.Freshness) *Gate { return &Gate{freshness: freshness} }
 
-// Open admits all.
-func (g *Gate) Open() { g.only.Store(nil) }
+// Freshness is what a new agent or process starts from.
+func (g *Gate) Freshness() gossip.Freshness {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.freshness
+}
 
-func (g *Gate) closed() bool { return g.only.Load() != nil }
+func (g *Gate) follow(node *gossip.Node, lighthouses []netip.Addr) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.freshness, g.lighthouses = node.Freshness(), lighthouses; node.Holds() {
+		g.freshness = min(g.freshness, gossip.Waiting)
+	}
+}
 
 // Admit is for pki.Material.
 func (g *Gate) Admit(p *pki.Peer) error {
-	if only := g.only.Load(); only != nil && !slices.ContainsFunc(p.Addrs, func(a netip.Addr) bool { return slices.Contains(*only, a) }) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.freshness <= gossip.Waiting && !slices.ContainsFunc(p.Addrs, func(a netip.Addr) bool { return slices.Contains(g.lighthouses, a) }) {
 		return errHeld
 	}
 	return nil

@@ -12,24 +12,42 @@ import (
 	"laneway/internal/pki"
 )
 
-// Lighthouses returns those of the configuration and the policy, but for this host.
-func (s *State) Lighthouses(cfg *config.Config, id *pki.Identity) []netip.Addr {
-	addrs := slices.Clone(cfg.Lighthouse.Hosts)
-	for _, l := range s.Policy.Rules.Lighthouses { // which a lighthouse's configuration lacks
-		if !slices.Contains(addrs, l.Addr) {
-			addrs = append(addrs, l.Addr)
-		}
+// sendBatch is the most messages that wait for the inbox to be read.
+const sendBatch = 256
+
+// role returns the host's part in the gossip. The policy's lighthouses are the fleet's, and the configuration may add some of the host's own.
+func (s *State) role(cfg *config.Config, id *pki.Identity) gossip.Role {
+	var named []netip.Addr
+	for _, l := range s.Policy.Rules.Lighthouses {
+		named = append(named, l.Addr)
 	}
-	return slices.DeleteFunc(addrs, id.IsOwn)
+	all := slices.DeleteFunc(slices.Concat(named, cfg.Lighthouse.Hosts), id.IsOwn)
+	slices.SortFunc(all, netip.Addr.Compare)
+	role := gossip.Role{Lighthouses: slices.Compact(all), IsLighthouse: slices.ContainsFunc(named, id.IsOwn), AdmitUnconfirmed: cfg.Fleet.AdmitUnconfirmed}
+	if role.Required = role.Lighthouses; len(named) > 0 {
+		role.Required = slices.DeleteFunc(named, id.IsOwn)
+	}
+	return role
 }
 
 // gossip drives a gossip.Node, and the gate by it, until ctx ends.
 func (a *Agent) gossip(ctx context.Context) {
 	state, _, _ := a.Daemon.InForce()
-	node := gossip.New(state.Policy, a.Status().Freshness, time.Now())
-	timer := time.NewTimer(0)
+	node := gossip.New(state.Policy, a.Gate.Freshness(), a.Daemon.Peers, time.Now())
+	timer, retry := time.NewTimer(0), time.Tick(protocol.PollTime)
+	var unsent []gossip.Message
+	flush := func() {
+		if len(unsent) > 0 {
+			a.Daemon.Send(ctx, unsent)
+			unsent = nil
+		}
+	}
 	for {
 		a.updateNode(node)
+		// Each Send waits for a turn of the daemon's control loop, and all of a site's hosts may be waiting for an answer.
+		if len(unsent) >= sendBatch || len(a.inbox) == 0 {
+			flush()
+		}
 		timer.Reset(time.Until(node.Deadline()))
 		var out gossip.Output
 		select {
@@ -39,21 +57,26 @@ func (a *Agent) gossip(ctx context.Context) {
 			} else {
 				out = node.Handle(m, time.Now())
 			}
+		case lighthouse := <-a.pinged:
+			node.Pinged(lighthouse, time.Now())
 		case <-timer.C:
-			out = node.Tick(time.Now())
+			unsent = append(unsent, node.Tick(time.Now()).Send...)
+			flush()
 		case <-a.synced:
 			node.Confirm()
+		case <-retry: // the cause may have gone, and no peer sends it twice
+			if p := a.refused.Load(); p != nil && p.Serial > node.Serial() {
+				out.Fetched = p
+			}
 		case <-ctx.Done():
 			return
 		}
-		if len(out.Send) > 0 {
-			a.Daemon.Send(ctx, out.Send)
-		}
+		unsent = append(unsent, out.Send...)
 		if out.Unreadable != nil {
 			a.note(&a.status.Refused, out.Unreadable, "What the fleet has sent is refused")
 		}
-		if out.Fetched != nil && a.take(ctx, &protocol.Update{Policy: out.Fetched.Bytes}) != nil {
-			node.Refuse(out.Fetched.Serial)
+		if out.Fetched != nil {
+			_, _ = a.take(ctx, &protocol.Update{Policy: out.Fetched.Bytes}) // updateNode reads the outcome
 		}
 	}
 }
@@ -61,20 +84,27 @@ func (a *Agent) gossip(ctx context.Context) {
 // updateNode tells the node what is in force, and sets the gate and the status from what it knows.
 func (a *Agent) updateNode(node *gossip.Node) {
 	state, cfg, id := a.Daemon.InForce()
-	lighthouses := state.Lighthouses(cfg, id)
-	node.SetLighthouses(lighthouses)
+	role := state.role(cfg, id)
+	role.ShutOut = protocol.IsForbidden(a.Status().Authority)
+	node.SetRole(role)
 	if state.Policy.Serial > node.Serial() {
-		node.Adopt(state.Policy, a.Daemon.Peers(), time.Now())
+		node.Adopt(state.Policy, time.Now())
 	}
-	if node.Holds() {
-		a.Gate.Close(lighthouses)
-	} else {
-		a.Gate.Open()
+	if p := a.refused.Load(); p != nil {
+		node.Refuse(p.Serial)
 	}
+	a.Gate.follow(node, role.Lighthouses)
+
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if node.Freshness() == gossip.Unconfirmed && a.status.Freshness != gossip.Unconfirmed {
-		a.Log.Warn("Neither the authority nor a lighthouse has given this host the newest policy", "serial", state.Policy.Serial, "admits_peers", !node.Holds())
+	was := a.status.Freshness
+	a.status.Freshness, a.status.Holds, a.status.Awaited = node.Freshness(), node.Holds(), node.Awaited()
+	switch node.Freshness() {
+	case was, gossip.Starting:
+	case gossip.Waiting, gossip.Unconfirmed:
+		a.Log.Warn("Neither the authority nor a lighthouse has confirmed that this host has the newest policy",
+			"serial", state.Policy.Serial, "admits_peers", !node.Holds(), "waits_for", a.status.Awaited)
+	case gossip.Confirmed:
+		a.storeSoon() // over a file that could not be read
 	}
-	a.status.Freshness = node.Freshness()
 }

@@ -26,13 +26,17 @@ type State struct {
 	// configured is the PEM of the certificates in the host's own files. Renewed ones
 	// stand in only for those, so that an operator can still install another by hand.
 	configured string
+	// kept has what other policies have blocked and this one does not, oldest first. A revocation is never undone, and
+	// a host cannot tell an entry that has expired from one that a restored database has lost.
+	kept []string
 }
 
-// stored is a State on disk.
+// stored is a State on disk, or in an upgrade.
 type stored struct {
-	Policy      []byte `json:"policy"`
-	Certificate string `json:"certificate"`
-	Replaces    string `json:"replaces"`
+	Policy      []byte   `json:"policy"`
+	Certificate string   `json:"certificate"`
+	Replaces    string   `json:"replaces"`
+	Kept        []string `json:"kept,omitempty"`
 }
 
 // NewState returns the state in which a host joined, from its own files.
@@ -42,73 +46,105 @@ func NewState(c config.Fleet, certs []cert.Certificate) (*State, error) {
 		return nil, fmt.Errorf("fleet.policy: %w", err)
 	}
 	certs = pki.ByVersion(certs)
-	return &State{pinned, certs, pki.EncodeCerts(certs...)}, nil
+	return &State{Policy: pinned, certs: certs, configured: pki.EncodeCerts(certs...)}, nil
 }
+
+// Encode returns what Decode reads.
+func (s *State) Encode() []byte {
+	data, _ := json.Marshal(stored{s.Policy.Bytes, s.certificate(), s.configured, s.kept}) // it holds only bytes and strings
+	return data
+}
+
+// Decode trusts the key that the policy itself names, so data must be the host's own.
+func Decode(data []byte) (*State, error) {
+	var from stored
+	if err := json.Unmarshal(data, &from); err != nil {
+		return nil, err
+	}
+	header, err := policy.ParseHeader(from.Policy)
+	if err != nil {
+		return nil, err
+	}
+	s := &State{configured: from.Replaces}
+	if s.Policy, err = policy.Open(from.Policy, header.Key); err != nil {
+		return nil, err
+	}
+	if from.Certificate != "" {
+		if s.certs, err = pki.ParseCerts([]byte(from.Certificate)); err != nil {
+			return nil, err
+		}
+	}
+	return s.revoking(from.Kept), nil
+}
+
+// Stored returns what an agent has stored, of whichever fleet, or nil.
+func Stored(dir statedir.Dir) (*State, error) {
+	data, err := dir.Read(stateFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	s, err := Decode(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", StoredAt(dir), err)
+	}
+	return s, nil
+}
+
+// StoredAt returns the path of the file that Stored reads.
+func StoredAt(dir statedir.Dir) string { return dir.Path(stateFile) }
 
 // Recall adds what an agent has stored. With an error it returns s, and the host catches up as one with an empty disk does.
 func (s *State) Recall(dir statedir.Dir) (*State, error) {
-	data, err := dir.Read(stateFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return s, nil
-	} else if err != nil {
-		return s, err
+	disk, err := Stored(dir)
+	if disk != nil && !s.SameFleet(disk) {
+		err = fmt.Errorf("%s: the policy is another fleet's", StoredAt(dir))
 	}
-	var disk stored
-	next := s
-	if err = json.Unmarshal(data, &disk); err == nil {
-		if disk.Replaces != s.configured {
-			disk.Certificate = ""
-		}
-		next, err = s.updated(&protocol.Update{Policy: disk.Policy, Certificate: disk.Certificate})
-	}
-	if err != nil {
-		return s, fmt.Errorf("%s: %w", dir.Path(stateFile), err)
-	}
-	return next, nil
+	return s.Keep(disk), err
 }
 
-// Keep adds what the running daemon has, which a full disk may lack. running may be nil, or of another fleet.
-func (s *State) Keep(running *State) *State {
-	if running == nil || running.Policy.Key != s.Policy.Key {
+// SameFleet is false if other is nil.
+func (s *State) SameFleet(other *State) bool { return other != nil && other.Policy.Key == s.Policy.Key }
+
+// Keep adds what the host had before, which may be nil, or of another fleet.
+func (s *State) Keep(before *State) *State {
+	if !s.SameFleet(before) {
 		return s
 	}
-	next := *s.withPolicy(running.Policy)
-	if running.configured == s.configured {
-		next.certs = running.certs
+	next := *s.withPolicy(before.Policy).revoking(before.kept)
+	if before.configured == s.configured {
+		next.certs = before.certs
 	}
 	return &next
 }
 
+// IsStored reports whether the disk has this very state.
+func (s *State) IsStored(dir statedir.Dir) bool {
+	data, _ := dir.Read(stateFile)
+	return bytes.Equal(data, s.Encode())
+}
+
 // store puts the state on disk, unless it is there.
 func (s *State) store(dir statedir.Dir) error {
-	data, err := json.Marshal(stored{s.Policy.Bytes, s.certificate(), s.configured})
-	if err != nil {
-		return err
-	}
 	if err := dir.Create(); err != nil {
 		return err
 	}
-	if old, _ := dir.Read(stateFile); bytes.Equal(old, data) {
+	if s.IsStored(dir) {
 		return nil
 	}
-	return dir.Write(stateFile, data)
+	return dir.Write(stateFile, s.Encode())
 }
 
 // Apply lays the state over a host's own configuration and credentials.
 func (s *State) Apply(own *config.Config, m pki.Material) (*config.Config, pki.Material) {
-	m.Certs = s.certs
-	return s.Policy.Apply(own, m)
+	m.Certs, m.Revoked = s.certs, s.kept
+	cfg, m := s.Policy.Apply(own, m)
+	cfg.PKI.DisconnectInvalid = true // no policy blocks a certificate that has ended, and its address may be leased again
+	return cfg, m
 }
 
 func (s *State) certificate() string { return pki.EncodeCerts(s.certs...) }
-
-// withPolicy returns s itself unless p is newer.
-func (s *State) withPolicy(p *policy.Signed) *State {
-	if p.Serial <= s.Policy.Serial {
-		return s
-	}
-	return &State{p, s.certs, s.configured}
-}
 
 // updated returns s itself if u brings nothing new.
 func (s *State) updated(u *protocol.Update) (*State, error) {
@@ -129,5 +165,7 @@ func (s *State) updated(u *protocol.Update) (*State, error) {
 	if slices.ContainsFunc(certs, func(c cert.Certificate) bool { return !bytes.Equal(c.PublicKey(), s.certs[0].PublicKey()) }) {
 		return nil, errors.New("the new certificate is for another key")
 	}
-	return &State{s.Policy, certs, s.configured}, nil
+	next := *s
+	next.certs = certs
+	return &next, nil
 }

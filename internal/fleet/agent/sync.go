@@ -74,13 +74,13 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 	if err != nil || update.WantLedger || update.WantPolicy {
 		return err
 	}
-	s.witness.add(ctx, update.Records)
-	if err := s.take(ctx, update); err != nil {
-		return err
+	blocks, err := s.take(ctx, update)
+	if blocks {
+		signal(s.synced)
 	}
-	select {
-	case s.synced <- struct{}{}:
-	default:
+	s.witness.add(ctx, update.Records) // which waits for the disk
+	if err != nil {
+		return err
 	}
 	// The request that confirms a change is not kept waiting.
 	if quiet := update.Policy == nil && update.Records == nil; quiet || time.Since(s.problemsAt) > problemsAge {
@@ -91,9 +91,13 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 
 // request makes one Sync, and hands back whatever the authority asks for.
 func (s *session) request(ctx context.Context, wait bool) (*protocol.Update, error) {
+	written := s.awaitWrite(ctx)
 	state, _, id := s.Daemon.InForce()
 	r := state.report(s.Version)
-	r.Stored, r.Problems, r.Wait, r.Ledger = s.Status().Unstored == nil, s.problems, wait, s.witness.position(ctx, state, id)
+	if written != nil && written.state == state { // or else the next report follows soon
+		r.Stored, r.Wait = written.err == nil, wait
+	}
+	r.Problems, r.Ledger = s.problems, s.witness.position(ctx, state, id)
 	r.LedgerEmpty = r.Ledger != nil && s.witness.ledger.Empty()
 	if err := s.client.Identify(ctx, id.Curve(), id.PrivateKey()); err != nil {
 		return nil, err

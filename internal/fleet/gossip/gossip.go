@@ -1,7 +1,7 @@
 // Package gossip spreads a fleet's policy through the tunnels between Laneway hosts, so that a host
 // which cannot reach the authority still gets it. It also decides when a host knows enough to admit peers.
 //
-// Hosts compare policies as they meet, announce a new one to their peers, and ask their lighthouses now
+// Hosts compare policies as they meet, ask each peer until it shows the same one, and ask their lighthouses now
 // and then. A Node belongs to one goroutine, and owns no socket or clock.
 package gossip
 
@@ -17,39 +17,22 @@ import (
 )
 
 const (
-	// MaxHold is the longest that a host refuses peers while it seeks the newest policy, unless a lighthouse has that.
-	// Any other peer could announce a policy and withhold it, to keep the host's peers out.
+	// MaxHold is how long a starting host gives the authority, and how long a host refuses peers for want of a policy
+	// that no lighthouse has. Any other peer could announce one and withhold it, to keep the host's peers out.
 	MaxHold = 10 * time.Second
 	// lighthouseHold runs from each announcement by a lighthouse, and outlasts the loss of the next two.
 	lighthouseHold = 3*askGap + MaxHold
-	// secondOpinion is how long a starting host waits after one lighthouse's answer, in case another's is newer.
-	secondOpinion = 500 * time.Millisecond
 
-	askGap   = 10 * time.Second
-	retryGap = 250 * time.Millisecond
-	// maxSilent is the number of unanswered requests that end a fetch.
+	askGap     = 10 * time.Second
+	waitingGap = time.Second
+	retryGap   = 250 * time.Millisecond
+	// maxSilent is the number of unanswered requests that end a fetch, or the asking of a peer that has never announced.
 	maxSilent = 12
 	// maxFetches bounds the fetches from peers that are not lighthouses.
 	maxFetches = 2
 
-	// announceDelay lets the peers hear of a new policy from the authority first, as most will.
-	announceDelay = 500 * time.Millisecond
-	// A lighthouse tells 10,000 peers in 2 s.
-	announceBatch, announceGap = 100, 20 * time.Millisecond
 	// blockRate bounds the blocks served in a second, to all peers together.
 	blockRate = 20_000
-)
-
-// Freshness says what a host knows of its policy's age.
-type Freshness uint8
-
-const (
-	// Starting hosts are still asking.
-	Starting Freshness = iota
-	// Unconfirmed hosts have had no answer within MaxHold, nor since, or have failed to fetch a newer policy.
-	Unconfirmed
-	// Confirmed hosts have heard from the authority or a lighthouse since they started.
-	Confirmed
 )
 
 // Output is what a call leaves to do.
@@ -63,12 +46,14 @@ type Output struct {
 
 // Node is one host's part in the gossip.
 type Node struct {
-	current     *policy.Signed
-	lighthouses []netip.Addr
+	current *policy.Signed
+	role    Role
 
 	freshness Freshness
-	startEnds time.Time // while Starting
-	afterward Freshness // what follows Starting
+	startEnds time.Time
+	// These have an entry for each host that has been a lighthouse, at most.
+	answers map[netip.Addr]answer
+	pings   map[netip.Addr]pings
 
 	heard     uint64    // the highest serial seen with a good signature
 	heardHold time.Time // until when peers are refused for want of that policy
@@ -76,47 +61,32 @@ type Node struct {
 	overdue   bool      // fetchDue has passed
 	refused   uint64    // the highest serial that has proved unusable
 
-	fetches      []*fetch
-	untold       []netip.Addr
-	nextAnnounce time.Time
-	nextAsk      time.Time
-	budget       *rate.Limiter
+	fetches []*fetch
+	spread  spread
+	nextAsk time.Time
+	budget  *rate.Limiter
 }
 
-// New returns a Node whose first Tick is due at once.
-func New(current *policy.Signed, freshness Freshness, now time.Time) *Node {
+// New returns a Node whose first Tick is due at once. peers lists those that can be sent gossip.
+func New(current *policy.Signed, freshness Freshness, peers func() []netip.Addr, now time.Time) *Node {
 	return &Node{
-		current: current, freshness: freshness, startEnds: now.Add(MaxHold), afterward: Unconfirmed,
+		current: current, freshness: freshness, startEnds: now.Add(MaxHold),
+		answers: map[netip.Addr]answer{}, pings: map[netip.Addr]pings{},
+		spread:  spread{peers: peers, known: map[netip.Addr]progress{}, gap: announceDelay, next: now.Add(announceDelay)},
 		nextAsk: now, budget: rate.NewLimiter(blockRate, blockRate/10),
 	}
-}
-
-// SetLighthouses names the hosts whose word on the newest policy counts.
-func (n *Node) SetLighthouses(addrs []netip.Addr) { n.lighthouses = addrs }
-
-// Freshness returns what the host knows of its policy's age.
-func (n *Node) Freshness() Freshness {
-	if n.freshness == Confirmed && n.overdue {
-		return Unconfirmed
-	}
-	return n.freshness
 }
 
 // Serial is that of the policy in force.
 func (n *Node) Serial() uint64 { return n.current.Serial }
 
-// Holds reports whether the host should refuse new tunnels with all but its lighthouses.
-func (n *Node) Holds() bool { return n.freshness == Starting || !n.heardHold.IsZero() }
-
-// Confirm notes that the authority has no newer policy.
-func (n *Node) Confirm() { n.freshness = Confirmed }
+// settled is the highest serial that the host no longer seeks.
+func (n *Node) settled() uint64 { return max(n.current.Serial, n.refused) }
 
 // Adopt notes that a newer policy is in force, of which peers are to be told.
-func (n *Node) Adopt(p *policy.Signed, peers []netip.Addr, now time.Time) {
-	if len(n.untold) == 0 {
-		n.nextAnnounce = now.Add(announceDelay)
-	}
-	n.current, n.untold = p, peers
+func (n *Node) Adopt(p *policy.Signed, now time.Time) {
+	n.current = p
+	n.spread.restart(now)
 	n.settle(p.Serial)
 }
 
@@ -136,11 +106,12 @@ func (n *Node) settle(serial uint64) {
 
 // Met is for a new tunnel.
 func (n *Node) Met(peer netip.Addr) Output {
-	return Output{Send: []Message{n.announce(peer, slices.Contains(n.lighthouses, peer))}}
+	delete(n.spread.known, peer) // it may have started again, with less
+	return Output{Send: []Message{n.announce(peer, slices.Contains(n.role.Lighthouses, peer))}}
 }
 
 func (n *Node) announce(to netip.Addr, ask bool) Message {
-	return Message{Peer: to, Call: ask, Body: encode(kindAnnounce, announce{ask, n.freshness == Starting, n.current.Header})}
+	return Message{Peer: to, Body: encode(kindAnnounce, announce{ask, n.claim(), n.current.Header})}
 }
 
 // Handle takes a peer's message, and ignores one that it cannot read.
@@ -166,11 +137,11 @@ func (n *Node) Handle(m Message, now time.Time) Output {
 }
 
 func (n *Node) compare(peer netip.Addr, a announce, now time.Time) (send []Message) {
-	h, lighthouse := a.Header, slices.Contains(n.lighthouses, peer)
+	h, lighthouse := a.Header, slices.Contains(n.role.Lighthouses, peer)
 	if h.Key != n.current.Key {
 		return nil
 	}
-	if h.Serial > max(n.current.Serial, n.refused) {
+	if h.Serial > n.settled() {
 		if h.Size > policy.MaxSize || !h.SignedBy(n.current.Key) {
 			return nil
 		}
@@ -185,21 +156,14 @@ func (n *Node) compare(peer netip.Addr, a announce, now time.Time) (send []Messa
 		}
 		send = n.startFetch(peer, h, lighthouse, now)
 	}
-	if lighthouse && !a.Starting {
-		n.answered(now)
+	n.spread.known[peer] = progress{serial: h.Serial}
+	if lighthouse {
+		n.noteAnswer(peer, a, now)
 	}
 	if a.Ask || h.Serial < n.current.Serial {
 		send = append(send, n.announce(peer, false))
 	}
 	return send
-}
-
-func (n *Node) answered(now time.Time) {
-	if n.freshness == Starting {
-		n.afterward, n.startEnds = Confirmed, earlier(n.startEnds, now.Add(secondOpinion))
-	} else {
-		n.freshness = Confirmed
-	}
 }
 
 func (n *Node) fetchFrom(peer netip.Addr) int {
@@ -250,9 +214,7 @@ func (n *Node) receive(peer netip.Addr, b block, data []byte, now time.Time) Out
 // Tick does whatever is due.
 func (n *Node) Tick(now time.Time) (out Output) {
 	due := func(t time.Time) bool { return !now.Before(t) }
-	if n.freshness == Starting && due(n.startEnds) {
-		n.freshness = n.afterward
-	}
+	n.updateFreshness(now)
 	n.overdue = !n.fetchDue.IsZero() && due(n.fetchDue)
 	if due(n.heardHold) {
 		n.heardHold = time.Time{}
@@ -264,34 +226,22 @@ func (n *Node) Tick(now time.Time) (out Output) {
 		}
 	}
 	if due(n.nextAsk) {
-		n.nextAsk = now.Add(askGap)
-		if n.freshness == Starting {
-			n.nextAsk = now.Add(retryGap)
-		}
-		for _, addr := range n.lighthouses {
-			out.Send = append(out.Send, n.announce(addr, true))
-		}
+		out.Send = append(out.Send, n.askLighthouses(now)...)
 	}
-	if batch := min(len(n.untold), announceBatch); batch > 0 && due(n.nextAnnounce) {
-		for _, addr := range n.untold[:batch] {
-			out.Send = append(out.Send, n.announce(addr, false))
-		}
-		n.untold, n.nextAnnounce = n.untold[batch:], now.Add(announceGap)
+	for _, addr := range n.spread.due(n.current.Serial, n.settled(), now) {
+		out.Send = append(out.Send, n.announce(addr, true))
 	}
 	return out
 }
 
 // Deadline is when Tick is next due. Any other call may change it.
 func (n *Node) Deadline() time.Time {
-	at := n.nextAsk
+	at := earlier(n.nextAsk, n.spread.next)
 	if n.freshness == Starting {
 		at = earlier(at, n.startEnds)
 	}
 	if !n.heardHold.IsZero() {
 		at = earlier(at, n.heardHold)
-	}
-	if len(n.untold) > 0 {
-		at = earlier(at, n.nextAnnounce)
 	}
 	for _, f := range n.fetches {
 		at = earlier(at, f.retry)

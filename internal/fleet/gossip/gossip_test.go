@@ -39,8 +39,9 @@ func newNetwork(seed uint64) *network {
 }
 
 func (n *network) add(p *policy.Signed, freshness Freshness, lighthouses ...netip.Addr) *Node {
-	node := New(p, freshness, n.now)
-	node.SetLighthouses(lighthouses)
+	i := len(n.nodes)
+	node := New(p, freshness, func() []netip.Addr { return n.peers[i] }, n.now)
+	node.SetRole(Role{Lighthouses: lighthouses, Required: lighthouses})
 	n.nodes = append(n.nodes, node)
 	return node
 }
@@ -61,7 +62,7 @@ func (n *network) apply(i int, out Output) {
 		}
 	}
 	if out.Fetched != nil {
-		n.nodes[i].Adopt(out.Fetched, n.peers[i], n.now)
+		n.nodes[i].Adopt(out.Fetched, n.now)
 	}
 	if out.Unreadable != nil {
 		n.unreadable++
@@ -75,6 +76,9 @@ func (n *network) run(d time.Duration) {
 		n.random.Shuffle(len(arrived), func(i, j int) { arrived[i], arrived[j] = arrived[j], arrived[i] })
 		for _, f := range arrived {
 			to := int(f.Peer.As4()[2])<<8 | int(f.Peer.As4()[3])
+			if f.Ping {
+				n.nodes[f.from].Pinged(f.Peer, n.now)
+			}
 			n.apply(to, n.nodes[to].Handle(Message{Peer: addr(f.from), Body: f.Body}, n.now))
 		}
 		for i, node := range n.nodes {
@@ -97,7 +101,7 @@ func TestAPolicySpreadsThroughLossAndThenTheHostsFallQuiet(t *testing.T) {
 			n.meet(i, n.random.IntN(i))
 		}
 		n.loss = 0.2
-		n.nodes[0].Adopt(next, n.peers[0], n.now)
+		n.nodes[0].Adopt(next, n.now)
 		n.run(time.Minute)
 		if i := slices.IndexFunc(n.nodes, func(node *Node) bool { return node.Serial() != 2 || node.Holds() }); i >= 0 {
 			t.Errorf("seed %d: host %d has policy %d", seed, i, n.nodes[i].Serial())
@@ -134,10 +138,11 @@ func TestAStartingHostAdmitsNobodyUnderAnOldPolicy(t *testing.T) {
 	}
 }
 
-func TestAHostThatNobodyAnswersGoesOnUnconfirmed(t *testing.T) {
+func TestAHostThatNobodyAnswersGoesOnUnconfirmedIfToldTo(t *testing.T) {
 	p, n := policytest.New().Policy(1, 0), newNetwork(1)
 	n.add(p, Confirmed)
 	host := n.add(p, Starting, addr(0))
+	host.role.AdmitUnconfirmed = true
 	if n.run(MaxHold); !host.Holds() {
 		t.Error("it gave up early")
 	}
@@ -186,7 +191,7 @@ func TestAForgedAnnouncementChangesNothing(t *testing.T) {
 	raised := p.Header
 	raised.Serial++
 	for _, h := range []policy.Header{raised, policytest.New().Policy(9, 0).Header} {
-		node := New(p, Confirmed, now)
+		node := New(p, Confirmed, nil, now)
 		if out := node.Handle(Message{Peer: addr(1), Body: encode(kindAnnounce, announce{Header: h})}, now); len(out.Send) > 0 || node.Holds() {
 			t.Errorf("policy %d draws %v", h.Serial, out)
 		}
@@ -213,7 +218,7 @@ func FuzzHandle(f *testing.F) {
 	f.Add(encode(kindRequest, request{1, 0, 0xffff}))
 	f.Add(append(encode(kindBlock, block{2, 0}), next.Bytes[policy.HeaderLen:]...))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		node := New(own, Confirmed, now)
+		node := New(own, Confirmed, nil, now)
 		node.Handle(Message{Peer: addr(1), Body: news}, now)
 		out := node.Handle(Message{Peer: addr(1), Body: body}, now)
 		if len(out.Send) > window || out.Fetched != nil && out.Fetched.Header != next.Header {

@@ -15,19 +15,21 @@ func loseBlocks(_ int, body []byte) {
 }
 
 func TestAHostAdmitsNobodyWhileALighthouseOffersANewerPolicy(t *testing.T) {
-	fleet, n := policytest.New(), newNetwork(1)
-	n.add(fleet.Policy(2, 600), Confirmed)
-	host := n.add(fleet.Policy(1, 0), Starting, addr(0))
-	n.alter = loseBlocks
-	n.meet(0, 1)
-	for i := range 2 * time.Minute / step {
-		if n.run(step); !host.Holds() {
-			t.Fatalf("after %v the host admits peers under the old policy", i*step)
+	for _, freshness := range []Freshness{Starting, Confirmed} {
+		fleet, n := policytest.New(), newNetwork(1)
+		n.add(fleet.Policy(2, 600), Confirmed)
+		host := n.add(fleet.Policy(1, 0), freshness, addr(0))
+		n.alter = loseBlocks
+		n.meet(0, 1)
+		for i := range 2 * time.Minute / step {
+			if n.run(step); !host.Holds() {
+				t.Fatalf("after %v the host admits peers under the old policy", i*step)
+			}
 		}
-	}
-	n.loss = 1
-	if n.run(time.Minute); host.Holds() {
-		t.Error("a lighthouse that has gone still keeps the host's peers out")
+		n.loss = 1
+		if n.run(time.Minute); host.Holds() != (freshness == Starting) {
+			t.Errorf("once the lighthouse has gone, a host that had freshness %d holds: %t", freshness, host.Holds())
+		}
 	}
 }
 

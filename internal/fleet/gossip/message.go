@@ -13,6 +13,8 @@ type Message struct {
 	Body []byte
 	// Call asks for a tunnel if there is none. The message itself is then lost.
 	Call bool
+	// Ping asks for a ping on the tunnel as well, and for Node.Pinged if that is answered.
+	Ping bool
 }
 
 // The first byte of a body.
@@ -29,12 +31,20 @@ const (
 	window = 16
 )
 
+// claim is what a host says of its policy's age. Only a lighthouse's counts.
+type claim uint8
+
+const (
+	claimConfirmed claim = iota
+	claimUnconfirmed
+	claimWaived // it is unconfirmed, and its operator lets hosts go on with it
+)
+
 // announce states the sender's policy.
 type announce struct {
-	Ask bool // for an announce in return
-	// Starting says that the sender has yet to learn whether its policy is the newest.
-	Starting bool
-	Header   policy.Header
+	Ask    bool // for an announce in return
+	Claim  claim
+	Header policy.Header
 }
 
 // request asks for the blocks First+i of a policy's body, for each bit i that Wanted has.

@@ -1,0 +1,63 @@
+package daemon
+
+import (
+	"fmt"
+
+	"laneway/internal/config"
+	"laneway/internal/fleet/agent"
+	"laneway/internal/fleet/gossip"
+	"laneway/internal/handover"
+	"laneway/internal/upgrade"
+)
+
+// memory is what a running daemon knows of whom it must refuse, and its files and its disk may
+// lack. A reload and an upgrade start from it. It is zero at any other start.
+type memory struct {
+	blocklists config.FolderBlocklists
+	fleet      *agent.State
+	gate       *agent.Gate
+}
+
+func (c *inForce) memory() memory {
+	m := memory{blocklists: c.blocklists}
+	if c.member != nil {
+		m.fleet, m.gate = c.member.state, c.member.gate
+	} else if c.left != nil {
+		m.fleet = c.left.state
+	}
+	return m
+}
+
+func (m memory) fleetToHandOver() *handover.Fleet {
+	if m.fleet == nil {
+		return nil
+	}
+	f := &handover.Fleet{State: m.fleet.Encode()}
+	if m.gate != nil {
+		f.Freshness = uint8(m.gate.Freshness())
+	}
+	return f
+}
+
+func inheritMemory(setup *handover.Setup) (memory, error) {
+	if setup.Fleet == nil { // 0.2.0 tells nothing of its fleet, and may have known more than the disk does
+		return memory{blocklists: setup.Blocklists, gate: agent.NewGate(gossip.Waiting)}, nil
+	}
+	state, err := agent.Decode(setup.Fleet.State)
+	if err != nil {
+		return memory{}, fmt.Errorf("the fleet's state that was handed over: %w", err)
+	}
+	return memory{setup.Blocklists, state, agent.NewGate(gossip.Freshness(setup.Fleet.Freshness))}, nil
+}
+
+// checkFleetSource refuses a successor that would admit a host which the fleet has revoked.
+func (c *inForce) checkFleetSource(s *upgrade.Successor) error {
+	switch {
+	case c.memory().fleet == nil || s.Fleet == upgrade.FleetFromSetup:
+	case c.member == nil || s.Fleet == upgrade.FleetUnknown:
+		return fmt.Errorf("version %s would drop the fleet's revocations: install a later one, or else put the output of 'laneway fleet export NAME' in fleet.yml, and restart", s.Release)
+	case !c.member.state.IsStored(c.member.dir):
+		return fmt.Errorf("version %s would go back to an older policy, as %s lacks the one in force: see 'laneway status'", s.Release, agent.StoredAt(c.member.dir))
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"testing"
+
+	"laneway/internal/config"
+	"laneway/internal/fleet/gossip"
+	"laneway/internal/fleet/policy/policytest"
+	"laneway/internal/fleet/protocol"
+	"laneway/internal/pki"
+	"laneway/internal/statedir"
+)
+
+// lapsedDaemon can make no new identity, as one whose own certificate has ended.
+type lapsedDaemon struct {
+	Daemon
+	state *State
+}
+
+func (d *lapsedDaemon) InForce() (*State, *config.Config, *pki.Identity) { return d.state, nil, nil }
+
+func (d *lapsedDaemon) Change(_ context.Context, f func(func(*State) error)) {
+	f(func(next *State) error {
+		if !next.OnlyRevokesMore(d.state) {
+			return errors.New("pki.cert: expired")
+		}
+		d.state = next
+		return nil
+	})
+}
+
+func TestAPolicyThatIsRefusedStillRevokes(t *testing.T) {
+	fleet := policytest.New()
+	d, next := &lapsedDaemon{state: joinedUnder(t, fleet.Policy(1, 0))}, fleet.Policy(2, 3)
+	a := New(Options{Daemon: d, Gate: new(Gate), Log: slog.New(slog.DiscardHandler)})
+	blocks, err := a.take(t.Context(), &protocol.Update{Policy: next.Bytes})
+	if _, m := d.state.Apply(new(config.Config), pki.Material{}); !blocks || err == nil || !slices.Equal(m.Revoked, next.Blocklist) {
+		t.Errorf("the host refuses %v, after %t and %v", m.Revoked, blocks, err)
+	}
+}
+
+func TestAMemberClosesTheTunnelOfACertificateThatHasEnded(t *testing.T) {
+	if cfg, _ := joinedUnder(t, policytest.New().Policy(1, 0)).Apply(new(config.Config), pki.Material{}); !cfg.PKI.DisconnectInvalid {
+		t.Error("pki.disconnect_invalid: false is obeyed, so no revocation could end such a tunnel")
+	}
+}
+
+func TestOnlyAConfirmedHostReplacesAStateThatItCannotRead(t *testing.T) {
+	dir, state := statedir.Dir(t.TempDir()), joinedUnder(t, policytest.New().Policy(1, 0))
+	if err := os.Symlink(stateFile.Name, StoredAt(dir)); err != nil {
+		t.Fatal(err)
+	}
+	for _, freshness := range []gossip.Freshness{gossip.Starting, gossip.Unconfirmed, gossip.Confirmed} {
+		err := New(Options{Gate: NewGate(freshness), Dir: dir}).write(state)
+		if state.IsStored(dir) != (freshness == gossip.Confirmed) {
+			t.Errorf("with freshness %d: %v", freshness, err)
+		}
+	}
+}

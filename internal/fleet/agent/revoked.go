@@ -1,0 +1,46 @@
+package agent
+
+import (
+	"slices"
+
+	"laneway/internal/fleet/policy"
+)
+
+// maxKept bounds State.kept, at about the length of the longest blocklist. The oldest entries go first.
+const maxKept = 1 << 16
+
+// Revoked returns every fingerprint that the fleet is known to have blocked.
+func (s *State) Revoked() []string { return slices.Concat(s.kept, s.Policy.Blocklist) }
+
+// OnlyRevokesMore reports whether s has the policy and certificates of before.
+func (s *State) OnlyRevokesMore(before *State) bool {
+	return s.Policy == before.Policy && slices.Equal(s.certs, before.certs)
+}
+
+// revoking returns s itself unless one of the fingerprints is new.
+func (s *State) revoking(fingerprints []string) *State {
+	seen := map[string]bool{}
+	kept := slices.DeleteFunc(slices.Concat(s.kept, fingerprints), func(f string) bool {
+		if _, listed := slices.BinarySearch(s.Policy.Blocklist, f); listed || seen[f] {
+			return true
+		}
+		seen[f] = true
+		return false
+	})
+	if len(kept) == len(s.kept) {
+		return s
+	}
+	next := *s
+	next.kept = slices.Clone(kept[max(0, len(kept)-maxKept):])
+	return &next
+}
+
+// withPolicy takes the newer of p and s's own, and keeps what either blocks. It returns s itself if p adds nothing.
+func (s *State) withPolicy(p *policy.Signed) *State {
+	if p.Serial <= s.Policy.Serial {
+		return s.revoking(p.Blocklist)
+	}
+	next := *s
+	next.Policy, next.kept = p, nil
+	return next.revoking(s.Revoked())
+}
