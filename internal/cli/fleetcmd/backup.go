@@ -19,7 +19,8 @@ func backupCommand() *cobra.Command {
 		Use:   "backup NEW_DIR",
 		Short: "Make a consistent copy of the directory and its database, while the authority runs",
 		Long: `Copy the directory's files, with the CA's key, and its database, as SQLite, into a new directory.
-To restore it, run 'laneway fleet serve' on the copy. That learns from the lighthouses what has happened since.`,
+To restore it, run 'laneway fleet serve' on the copy. That learns from the lighthouses what has happened since.
+The copy of a fleet in PostgreSQL goes back to that, and fills it if it is empty.`,
 		Example: "  laneway fleet backup /mnt/safe/fleet-$(date +%F)",
 		Args:    arguments(1, 1, "the directory to create"),
 		RunE:    onFleet(func(f *fleet, args []string) error { return f.backUp(filepath.Clean(args[0])) }),
@@ -39,15 +40,7 @@ func (f *fleet) backUp(to string) error {
 	if err := f.copyFiles(partial); err != nil {
 		return err
 	}
-	copied, err := store.Open(f.ctx, filepath.Join(partial, databaseFile))
-	if err != nil {
-		return err
-	}
-	markAsOld := func(tx *store.Tx) error { return tx.SetRestored(true) }
-	if err := errors.Join(f.Store.CopyTo(f.ctx, copied), copied.Update(f.ctx, markAsOld), copied.Close()); err != nil {
-		return err
-	}
-	if err := (manifest{Format: manifestFormat, Keys: f.manifest.Keys}).write(filepath.Join(partial, manifestFile)); err != nil {
+	if err := f.copyDatabase(filepath.Join(partial, databaseFile)); err != nil {
 		return err
 	}
 	dir, err := os.Open(partial)
@@ -64,6 +57,19 @@ func (f *fleet) backUp(to string) error {
 	}
 	f.say("%s has a copy of the fleet. Keep it safe: it holds the CA's key.", to)
 	return nil
+}
+
+func (f *fleet) copyDatabase(to string) error {
+	snapshot, err := f.Store.Snapshot(f.ctx)
+	if err != nil {
+		return err
+	}
+	snapshot.MarkAsOld()
+	copied, err := store.Open(f.ctx, to)
+	if err != nil {
+		return err
+	}
+	return errors.Join(copied.Merge(f.ctx, snapshot), copied.Close())
 }
 
 // copyFiles leaves out folders, which may be earlier backups.

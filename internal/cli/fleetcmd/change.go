@@ -32,7 +32,7 @@ func revokeCommand() *cobra.Command {
 		Long: `Block every certificate of each key that has had the name or overlay address, and renew none again.
 Hosts close their tunnels to it as they hear of that. One that is off hears as it starts.
 
-It succeeds once the revocation is stored and published, and says how many hosts have it.`,
+It succeeds once the revocation is published and a lighthouse has stored it, and says how many hosts have it.`,
 		Example: "  laneway fleet revoke render-17",
 		Args:    arguments(1, math.MaxInt, "the name or overlay address of each host"),
 		RunE:    onFleet(func(f *fleet, hosts []string) error { return f.revoke(hosts, force) }),
@@ -100,7 +100,7 @@ put it in their place. A file with a mistake, or one that would cut the hosts of
 				file.Name = args[0]
 				return f.setRules(file)
 			}
-			rules, err := store.Read(f.ctx, f.Store, (*store.Tx).Rules)
+			rules, err := admin.Present(f.ctx, f.Admin, (*store.Tx).Rules)
 			if err == nil {
 				_, err = fmt.Fprint(f.Cmd.OutOrStdout(), rules.Text)
 			}
@@ -154,7 +154,7 @@ certificates are blocked if they have a group that it loses, so its tunnels are 
 			if h.Membership == nil {
 				f.warn("it has not joined, so give it the file from 'laneway fleet export %s'", h.Current.Addrs[0])
 			}
-			return f.publish(head)
+			return f.publish(head, h)
 		}),
 	}
 }
@@ -168,24 +168,29 @@ func (f *fleet) keysToSign() (*keyring.Keyring, error) {
 	return keys, err
 }
 
-// publish waits until the changes up to head are in a policy, and says how far that has spread.
-func (f *fleet) publish(head int64) error {
+// publish waits until the changes up to head are in a policy and in a ledger, and says how far
+// that policy has spread. A host that has been given a new certificate counts once it has that too.
+func (f *fleet) publish(head int64, reissued ...*store.Host) error {
 	serial, err := f.AwaitPublished(f.ctx, head)
 	if err != nil {
-		return fmt.Errorf("the change is stored, but no host has it yet, because %w", err)
+		return fmt.Errorf("no host has the change yet, so run this again later: %w", err)
 	}
-	tally, err := f.AwaitSerial(f.ctx, serial, hostsTime)
+	unconfirmed := f.confirm(head)
+	tally, err := f.AwaitSerial(f.ctx, serial, hostsTime, reissued...)
 	if err != nil {
 		return err
 	}
 	f.say("Policy %d is in force on %d of %s.", serial, tally.Confirmed,
 		units.Count(tally.Confirmed+len(slices.Concat(tally.Online, tally.Offline, tally.NotJoined)), "host"))
 	f.nameTheRest(tally, maxNamed)
-	atRisk, err := f.Unwitnessed(f.ctx, head)
-	if atRisk {
-		f.warn("no lighthouse has stored this yet, so repeat it if you restore a backup before one has")
+	return unconfirmed
+}
+
+func (f *fleet) confirm(head int64) error {
+	if err := f.Confirm(f.ctx, head); err != nil {
+		return fmt.Errorf("this is not yet safe, so run it again later: %w", err)
 	}
-	return err
+	return nil
 }
 
 func (f *fleet) nameTheRest(t admin.Tally, limit int) {

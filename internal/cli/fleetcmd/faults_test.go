@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
 	"testing"
 
 	"laneway/internal/fleet/admin"
@@ -19,9 +18,10 @@ func (r *rig) twoLighthouses() (north, south *host) {
 	north, south = r.lighthouse(), r.add("south")
 	r.run("policy", r.rules("lighthouses:\n", "lighthouses:\n  south: [\"192.0.2.2:4242\"]\n"))
 	south.start().await("keeping the ledger", func() bool {
-		return !slices.ContainsFunc(view(r, func(a admin.Admin, ctx context.Context) ([]*store.Host, error) {
-			return store.Read(ctx, a.Store, (*store.Tx).Lighthouses)
-		}), func(h *store.Host) bool { return !h.Witness })
+		keepers := view(r, func(a admin.Admin, ctx context.Context) (store.Keepers, error) {
+			return store.Read(ctx, a.Store, (*store.Tx).Keepers)
+		})
+		return len(keepers) == 2 && len(keepers.Lacking(keepers[1].Since)) == 0
 	})
 	return north, south
 }
@@ -53,7 +53,12 @@ func TestAStaleOrEmptyLighthouseDoesNotVouchForABackup(t *testing.T) {
 				r.serve()
 				south.start()
 				r.signsNothing(early)
-				north.launch()
+				north.start()
+				if ledger == "empty" { // which may have had the only copy of a change
+					r.refuses("the ledger of south is lost", "policy")
+					r.stop()
+					r.serveTrusting(true)
+				}
 				noneLost()
 			})
 		})
@@ -141,7 +146,7 @@ func TestNoJoinIsConfirmedThatARestoreWouldForget(t *testing.T) {
 	backup := r.backUp()
 	north.stop()
 	wantError(t, late.tryJoin(token, "--timeout", "15s"), "until a lighthouse has stored it")
-	wantText(t, r.run("revoke", "lost"), "warning: no lighthouse has stored this")
+	r.refuses("until a lighthouse has stored it: let north", "revoke", "lost")
 	north.start()
 	late.join(token)
 	r.stop()

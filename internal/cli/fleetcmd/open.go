@@ -33,6 +33,7 @@ const (
 	// create its database, and firstImport for it to read a large directory into that.
 	firstStart  = 3 * time.Second
 	firstImport = 20 * time.Second
+	pollGap     = 20 * time.Millisecond
 )
 
 // manifest is what a directory holds of its fleet, beside the database. "fleet serve" writes it once that is set up.
@@ -80,7 +81,7 @@ func open(cmd *cobra.Command) (*fleet, error) {
 		if _, none := os.Stat(f.File(databaseFile)); time.Since(began) > firstImport || none != nil && time.Since(began) > firstStart {
 			return nil, fmt.Errorf("no authority has run in %s: start 'laneway fleet serve' there", f.Path)
 		}
-		time.Sleep(20 * time.Millisecond)
+		time.Sleep(pollGap)
 	}
 	if err != nil {
 		return nil, err
@@ -88,11 +89,29 @@ func open(cmd *cobra.Command) (*fleet, error) {
 	return f, f.openExisting()
 }
 
+// awaitMove is for a command that is run while "fleet serve" moves the database to PostgreSQL.
+func (f *fleet) awaitMove() error {
+	for began := time.Now(); time.Since(began) < firstImport; time.Sleep(pollGap) {
+		if err := f.readManifest(); err != nil {
+			return err
+		} else if f.manifest.Database != "" {
+			return f.openStore()
+		}
+	}
+	return store.ErrMoved
+}
+
 func (f *fleet) openExisting() error {
 	if _, err := os.Stat(f.File(databaseFile)); f.manifest.Database == "" && err != nil {
 		return fmt.Errorf("%w: restore a backup, or start 'laneway fleet serve', which rebuilds it from the lighthouses", err)
 	}
-	return f.openStore()
+	if err := f.openStore(); err != nil {
+		return err
+	}
+	if _, err := store.Read(f.ctx, f.Store, (*store.Tx).Serial); errors.Is(err, store.ErrMoved) {
+		return errors.Join(f.Store.Close(), f.awaitMove())
+	}
+	return nil
 }
 
 func (f *fleet) openStore() (err error) {

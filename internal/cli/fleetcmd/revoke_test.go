@@ -95,7 +95,7 @@ func TestARevocationWithNoAuthorityFailsAndIsKept(t *testing.T) {
 	north, lost := r.lighthouse(), r.add("lost")
 	r.refuses("would leave no lighthouse", "revoke", "north")
 	r.stop()
-	r.refuses("stored, but no host has it yet, because no authority is running", "revoke", "10.42.255.254")
+	r.refuses("no host has the change yet.*no authority is running", "revoke", "10.42.255.254")
 	wantText(t, r.run("status"), "No authority is running", "^lost .* revoked")
 	r.serve()
 	north.await("refusing it", func() bool { return !north.admits(lost.cert()) })

@@ -234,7 +234,7 @@ func (r *rig) serveTrusting(trustDatabase bool) *rig {
 	listener, err := net.Listen("tcp", r.listen)
 	check(r.t, err)
 	r.listen = listener.Addr().String()
-	o := authority.Options{Store: f.Store, Keys: keys, Addresses: make([]config.HostPort, 1), TrustDatabase: trustDatabase, Log: r.log, Now: r.now}
+	o := authority.Options{Store: f.Store, Keys: keys, Addresses: make([]config.HostPort, 1), IsOwn: netip.Addr.IsLoopback, TrustDatabase: trustDatabase, Log: r.log, Now: r.now}
 	check(r.t, o.Addresses[0].UnmarshalText([]byte(r.listen)))
 	r.stop = background(r.t, func(ctx context.Context) {
 		if err := errors.Join(authority.Serve(ctx, listener, o), f.Store.Close()); err != nil && ctx.Err() == nil {

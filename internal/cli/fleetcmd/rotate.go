@@ -35,6 +35,7 @@ then trust the new one alone. If this is interrupted, run it again.
 
 After each of the first two stages it stops if a host has not confirmed it, and names all such hosts.
 One that has joined and is switched off catches up by itself later, so it is safe to go on with --force.
+Each stage also waits until a lighthouse has stored it.
 To one that has not joined, first give the file from 'laneway fleet export NAME', at both stops.`,
 		Args: cobra.NoArgs,
 		RunE: onFleet(o.run),
@@ -60,7 +61,7 @@ func (o *rotateOptions) run(f *fleet, _ []string) (err error) {
 		if err != nil {
 			return err
 		}
-		if err := f.updateCA(o.Keys); err != nil {
+		if err := f.updateCA(o.Keys); err != nil && !errors.Is(err, keyring.ErrKeyLost) {
 			return err
 		}
 		if err := o.complete(f, stage); err != nil {
@@ -70,7 +71,7 @@ func (o *rotateOptions) run(f *fleet, _ []string) (err error) {
 			return err
 		}
 		if stage == admin.Renewing {
-			f.say("The old CA is retired. The new one expires on %s.", signing.Cert.NotAfter().UTC().Format(time.DateOnly))
+			f.say("The old CA is retired. The new one expires on %s.", signing.NotAfter().UTC().Format(time.DateOnly))
 			return nil
 		}
 	}

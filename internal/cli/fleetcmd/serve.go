@@ -3,12 +3,11 @@ package fleetcmd
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"os/signal"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -23,7 +22,6 @@ import (
 	"laneway/internal/fleet/store"
 	"laneway/internal/logging"
 	"laneway/internal/nldump"
-	"laneway/internal/pki"
 )
 
 // importGap is how often the directory is checked for certificates that were signed by hand, and for a CA that has been replaced elsewhere.
@@ -45,8 +43,8 @@ func serveCommand() *cobra.Command {
 The first run reads the directory's hosts and blocklist into a database: fleet.db, or a PostgreSQL
 that several authorities share, each with a copy of the directory. The directory remembers --database.
 
-The database may have been restored from a backup, so each run signs nothing until a lighthouse
-has handed back whatever it lacks.`,
+The database may have been restored from a backup, so each run grants nothing until every lighthouse
+has handed back whatever it lacks. 'laneway fleet status' names those that it waits for.`,
 		Example: `  laneway fleet serve --listen 192.0.2.1:4280
   laneway fleet serve --advertise fleet.example.org --database postgres://laneway@db/fleet`,
 		Args: cobra.NoArgs,
@@ -55,8 +53,8 @@ has handed back whatever it lacks.`,
 	f := cmd.Flags()
 	f.StringVar(&o.listen, "listen", ":4280", "the `ADDR:PORT` to listen on")
 	f.StringSliceVar(&o.advertise, "advertise", nil, "each `HOST[:PORT]` at which hosts reach it, if not at this machine's own addresses")
-	f.StringVar(&o.database, "database", "", "a PostgreSQL `URL`, in place of fleet.db")
-	f.BoolVar(&o.trustDatabase, "trust-database", false, "sign at once, though no lighthouse has confirmed that the database is the newest")
+	f.StringVar(&o.database, "database", "", "a PostgreSQL `URL`, or fleet.db to leave one that is gone for good")
+	f.BoolVar(&o.trustDatabase, "trust-database", false, "go on without the lighthouses that have not answered within 7 s of this start")
 	return cmd
 }
 
@@ -65,7 +63,7 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
 	cmd.SetContext(ctx)
-	if o.database != "" && !store.IsPostgres(o.database) {
+	if o.database != "" && o.database != databaseFile && !store.IsPostgres(o.database) {
 		return errors.New("--database: expected a URL such as postgres://USER@HOST/DATABASE")
 	}
 	f, err := locate(cmd)
@@ -87,6 +85,12 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 
+	own, err := interfaceAddrs()
+	if err != nil {
+		return err
+	}
+	isOwn := func(addr netip.Addr) bool { return addr.IsLoopback() || slices.Contains(own, addr) }
+
 	cmd.SetIn(strings.NewReader("")) // nobody would see a later prompt for the passphrase
 	signal.Ignore(syscall.SIGPIPE)   // the authority outlives its log's reader, and does not wait for it
 	lines := logging.NewQueue(cmd.OutOrStdout())
@@ -94,72 +98,11 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	log := logging.New(lines, config.Default().Logging).Logger
 	group.Go(func() error {
 		return authority.Serve(ctx, listener, authority.Options{
-			Store: f.Store, Keys: keys, Addresses: addresses, TrustDatabase: o.trustDatabase, Log: log, Now: time.Now,
+			Store: f.Store, Keys: keys, Addresses: addresses, IsOwn: isOwn, TrustDatabase: o.trustDatabase, Log: log, Now: time.Now,
 		})
 	})
 	group.Go(func() error { f.followDirectory(keys, log); return nil })
 	return group.Wait()
-}
-
-// setUp opens the database, and fills it if it is empty.
-func (f *fleet) setUp(url string) (*keyring.Keyring, *store.Trust, error) {
-	err := f.readManifest()
-	first := errors.Is(err, fs.ErrNotExist)
-	if err != nil && !first {
-		return nil, nil, err
-	}
-	keys, ca, err := f.keys()
-	if err != nil {
-		return nil, nil, err
-	}
-	was := f.manifest.Database
-	if url != "" {
-		f.manifest.Database = url
-	}
-	if err := f.openStore(); err != nil {
-		return nil, nil, err
-	}
-	trust, err := store.Read(f.ctx, f.Store, (*store.Tx).Trust)
-	if errors.Is(err, store.ErrEmpty) {
-		if _, missing := os.Stat(f.File(databaseFile)); missing == nil && was == "" && url != "" && !first {
-			err = f.moveFromSQLite()
-		} else {
-			err = f.found(keys, ca, !first)
-		}
-		if err == nil {
-			trust, err = store.Read(f.ctx, f.Store, (*store.Tx).Trust)
-		}
-	}
-	if err == nil {
-		_, err = keys.Signer(trust) // which fails if the database is another fleet's
-	}
-	if err == nil && (first || f.manifest.Database != was) {
-		err = f.manifest.write(f.File(manifestFile))
-	}
-	if err != nil {
-		return nil, nil, errors.Join(err, f.Store.Close())
-	}
-	return keys, trust, nil
-}
-
-func (f *fleet) found(keys *keyring.Keyring, ca *pki.Signer, lost bool) error {
-	records, err := f.Records()
-	if err != nil {
-		return err
-	}
-	network, err := f.Network(ca, records)
-	if err != nil {
-		return err
-	}
-	return f.Found(f.ctx, keys, network, records, lost)
-}
-
-func (f *fleet) moveFromSQLite() error {
-	old, err := store.Open(f.ctx, f.File(databaseFile))
-	if err != nil {
-		return err
-	}
-	return errors.Join(old.CopyTo(f.ctx, f.Store), old.Close())
 }
 
 func (f *fleet) followDirectory(keys *keyring.Keyring, log *slog.Logger) {
@@ -205,14 +148,24 @@ func (o *serveOptions) addresses(listening netip.AddrPort, overlay netip.Prefix)
 const maxOwnAddresses = 8
 
 func ownAddresses(port uint16, overlay netip.Prefix) (all []config.HostPort, err error) {
-	networks, err := nldump.Addrs(nil)
-	for _, network := range networks {
-		if own, err := netip.ParsePrefix(network.IPNet.String()); err == nil && own.Addr().IsGlobalUnicast() && !overlay.Contains(own.Addr()) {
-			all = append(all, config.HostPort{Host: own.Addr().String(), Port: port})
+	own, err := interfaceAddrs()
+	for _, addr := range own {
+		if addr.IsGlobalUnicast() && !overlay.Contains(addr) {
+			all = append(all, config.HostPort{Host: addr.String(), Port: port})
 		}
 	}
 	if err == nil && (len(all) == 0 || len(all) > maxOwnAddresses) {
 		err = fmt.Errorf("this machine has %d addresses: say with --advertise where hosts reach it", len(all))
+	}
+	return all, err
+}
+
+func interfaceAddrs() (all []netip.Addr, err error) {
+	networks, err := nldump.Addrs(nil)
+	for _, network := range networks {
+		if own, err := netip.ParsePrefix(network.IPNet.String()); err == nil {
+			all = append(all, own.Addr())
+		}
 	}
 	return all, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"laneway/internal/cli/certcmd"
+	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
 	"laneway/internal/logging"
@@ -108,6 +109,9 @@ func listTokens(f *fleet, _ []string) error {
 	if err != nil {
 		return err
 	}
+	if err := f.Store.View(f.ctx, admin.CheckCaughtUp); err != nil {
+		f.warn("this list may be out of date, as %v", err)
+	}
 	rows := [][]string{{"ID", "USED", "EXPIRES", "NAME", "GROUPS", "CERTIFICATES"}}
 	for _, t := range tokens {
 		certificates := t.Lifetime.String()
@@ -154,6 +158,9 @@ func withdrawToken(f *fleet, args []string) error {
 	if err != nil {
 		return err
 	}
+	if err := f.confirm(head); err != nil {
+		return err
+	}
 	f.say("Token %s is withdrawn, after %d of its %d uses.", token.ID(), token.Used, token.Uses)
-	return f.AwaitWitness(f.ctx, head)
+	return nil
 }

@@ -54,7 +54,7 @@ func find(tx *store.Tx, host string) (found []*store.Host, err error) {
 		}
 	}
 	if len(found) == 0 {
-		return nil, fmt.Errorf("no host has the name or address %q: see 'laneway fleet status'", host)
+		return nil, fmt.Errorf("%w %q: see 'laneway fleet status'", errNoHost, host)
 	}
 	return found, nil
 }

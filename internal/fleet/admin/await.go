@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,129 +14,86 @@ import (
 
 const (
 	pollGap = 20 * time.Millisecond
-	// publishTime leaves an authority that is just starting the time to catch up.
-	publishTime = 5 * time.Second
+	// authorityTime leaves an authority that is just starting the time to catch up, also with --trust-database.
+	authorityTime = 10 * time.Second
 )
 
-// Why no policy is signed.
-var (
-	ErrNoAuthority = errors.New("no authority is running: start 'laneway fleet serve'")
-	ErrCatchingUp  = errors.New("the authority waits for a lighthouse to confirm that its database is the newest: see 'laneway fleet status'")
-)
+// ErrNoAuthority says why nothing is signed or copied.
+const ErrNoAuthority Delay = "no authority is running: start 'laneway fleet serve'"
 
-// poll reads the database until done is true or limit has passed. A large fleet's reads take time, and it rests for as long.
-func (a Admin) poll(ctx context.Context, limit time.Duration, done func(*store.Tx) (bool, error)) error {
-	for deadline := time.Now().Add(limit); ; {
-		began := time.Now()
-		if ok, err := store.Read(ctx, a.Store, done); ok || err != nil || time.Now().After(deadline) {
-			return err
-		}
-		time.Sleep(max(pollGap, time.Since(began)))
+// running returns at least one authority, or ErrNoAuthority.
+func running(tx *store.Tx) ([]*store.Authority, error) {
+	all, err := tx.Authorities()
+	if all = slices.DeleteFunc(all, func(a *store.Authority) bool { return !a.Running(time.Now()) }); err == nil && len(all) == 0 {
+		err = ErrNoAuthority
 	}
+	return all, err
 }
 
-// awaitAuthority returns the first signing authority of which good holds.
-func (a Admin) awaitAuthority(ctx context.Context, good func(*store.Authority) bool) (found *store.Authority, err error) {
-	var why error
-	err = a.poll(ctx, publishTime, func(tx *store.Tx) (bool, error) {
-		all, err := tx.Authorities()
-		why = ErrNoAuthority
-		for _, authority := range all {
-			switch {
-			case !authority.Running(time.Now()):
-			case authority.Phase == store.CatchingUp:
-				why = ErrCatchingUp
-			case good(authority):
-				found = authority
-			}
-		}
-		return found != nil, err
-	})
-	if err == nil && found == nil {
-		err = why
-	}
-	return found, err
-}
-
-// AwaitSigning returns once the database is known to be the newest. A backup has the row of a signing authority too, but that stands still.
+// AwaitSigning returns once the database is known to be the newest. A copy of one that had
+// caught up says so too, but its authority stands still, and one that starts begins a round.
 func (a Admin) AwaitSigning(ctx context.Context) error {
-	first := map[string]time.Time{}
-	_, err := a.awaitAuthority(ctx, func(authority *store.Authority) bool {
-		if _, again := first[authority.ID]; !again {
-			first[authority.ID] = authority.Seen
+	beats := map[string]uint64{}
+	if err := a.Store.Update(ctx, func(tx *store.Tx) error {
+		all, err := tx.Authorities()
+		for _, authority := range all {
+			beats[authority.ID] = authority.Beats
 		}
-		return !first[authority.ID].Equal(authority.Seen)
+		return cmp.Or(err, tx.Nudge())
+	}); err != nil {
+		return err
+	}
+	return a.await(ctx, authorityTime, func(tx *store.Tx) error {
+		all, err := running(tx)
+		if !slices.ContainsFunc(all, func(a *store.Authority) bool { return a.Beats > beats[a.ID] }) {
+			return cmp.Or[error](err, ErrNoAuthority)
+		}
+		return CheckCaughtUp(tx)
 	})
-	return err
 }
 
 // AwaitPublished returns the serial of the first policy that takes account of the database up to head.
-// It includes AwaitWitness.
 func (a Admin) AwaitPublished(ctx context.Context, head int64) (serial uint64, err error) {
-	publisher, err := a.awaitAuthority(ctx, func(authority *store.Authority) bool { return authority.Published >= head })
-	if err != nil {
-		return 0, err
+	err = a.await(ctx, authorityTime, func(tx *store.Tx) error {
+		if included, err := tx.Includes(head); !included {
+			return cmp.Or[error](err, ErrRolledBack)
+		}
+		all, err := running(tx)
+		if i := slices.IndexFunc(all, func(a *store.Authority) bool { return a.Published >= head }); i >= 0 {
+			serial = all[i].Serial
+			return nil
+		}
+		return cmp.Or[error](err, CheckCaughtUp(tx), ErrNoAuthority)
+	})
+	return serial, err
+}
+
+// Present reads what must not come from an old database.
+func Present[T any](ctx context.Context, a Admin, read func(*store.Tx) (T, error)) (value T, err error) {
+	if err := a.AwaitSigning(ctx); err != nil {
+		return value, err
 	}
-	return publisher.Serial, a.AwaitWitness(ctx, head)
+	err = a.await(ctx, authorityTime, func(tx *store.Tx) (err error) {
+		if err = CheckCaughtUp(tx); err == nil {
+			value, err = read(tx)
+		}
+		return err
+	})
+	return value, err
 }
 
 // Newest returns the policy that takes account of all that the database now holds.
 func (a Admin) Newest(ctx context.Context) (*policy.Signed, error) {
-	if err := a.AwaitSigning(ctx); err != nil {
-		return nil, err
-	}
-	var p *policy.Signed // which the heartbeat that ended that wait has brought up to date
-	err := a.poll(ctx, publishTime, func(tx *store.Tx) (bool, error) {
+	return Present(ctx, a, func(tx *store.Tx) (*policy.Signed, error) {
 		trust, err := tx.Trust()
-		if err == nil {
-			p, err = tx.Policy(trust.Key, nil)
+		if err != nil {
+			return nil, err
 		}
-		return p != nil, err
-	})
-	if err == nil && p == nil {
-		err = ErrNoAuthority
-	}
-	return p, err
-}
-
-// Grant runs f once the database is known to be the newest, and returns the head after it once a ledger has that.
-func (a Admin) Grant(ctx context.Context, f func(*store.Tx) error) (head int64, err error) {
-	if err := a.AwaitSigning(ctx); err != nil {
-		return 0, err
-	}
-	if head, err = a.update(ctx, f); err != nil {
-		return 0, err
-	}
-	return head, a.Confirm(ctx, head)
-}
-
-// Confirm returns once a restore would not lose the changes up to head.
-func (a Admin) Confirm(ctx context.Context, head int64) error {
-	if err := a.AwaitWitness(ctx, head); err != nil {
-		return err
-	}
-	if atRisk, err := a.Unwitnessed(ctx, head); err != nil || !atRisk {
-		return err
-	}
-	return errors.New("no lighthouse has stored the change, so a restore would lose it")
-}
-
-// AwaitWitness gives a connected lighthouse the time to store the changes up to head.
-func (a Admin) AwaitWitness(ctx context.Context, head int64) error {
-	return a.poll(ctx, store.WitnessWait, func(tx *store.Tx) (bool, error) {
-		all, err := tx.Authorities()
-		return store.Witnessed{}.With(all).Covers(head), err
-	})
-}
-
-// Unwitnessed reports whether lighthouses keep the ledger, and none is known to have it up to head.
-func (a Admin) Unwitnessed(ctx context.Context, head int64) (bool, error) {
-	return store.Read(ctx, a.Store, func(tx *store.Tx) (bool, error) {
-		all, err := tx.Authorities()
-		if err != nil || (store.Witnessed{}).With(all).Head >= head {
-			return false, err
+		p, err := tx.Policy(trust.Key, nil) // which the beat that ended the wait has brought up to date
+		if err == nil && p == nil {
+			err = ErrNoAuthority
 		}
-		return tx.HasWitness()
+		return p, err
 	})
 }
 
@@ -149,19 +107,22 @@ type Tally struct {
 // Complete reports whether no host is left.
 func (t Tally) Complete() bool { return len(t.Online)+len(t.Offline)+len(t.NotJoined) == 0 }
 
-// AwaitSerial waits for up to limit until every online host has stored a policy.
-func (a Admin) AwaitSerial(ctx context.Context, serial uint64, limit time.Duration) (Tally, error) {
-	return a.awaitHosts(ctx, limit, func(r *store.Report) bool { return r.Serial >= serial })
+// AwaitSerial waits for up to limit until every online host has stored a policy, and those that are given their present certificates.
+func (a Admin) AwaitSerial(ctx context.Context, serial uint64, limit time.Duration, reissued ...*store.Host) (Tally, error) {
+	return a.awaitHosts(ctx, limit, func(r *store.Report) bool {
+		return r.Serial >= serial && !slices.ContainsFunc(reissued, func(h *store.Host) bool { return h.ID == r.Host && h.Current.Fingerprint != r.Fingerprint })
+	})
 }
 
 func (a Admin) awaitHosts(ctx context.Context, limit time.Duration, has func(*store.Report) bool) (t Tally, err error) {
+	const errSlow Delay = "a host has yet to confirm" // which the tally says
 	hosts, err := store.Read(ctx, a.Store, (*store.Tx).Hosts)
 	if err != nil {
 		return t, err
 	}
 	hosts = slices.DeleteFunc(hosts, func(h *store.Host) bool { return h.ShutOut() || a.Now().After(h.Current.NotAfter) })
 	slices.SortFunc(hosts, func(a, b *store.Host) int { return units.CompareNames(a.Current.Name, b.Current.Name) })
-	err = a.poll(ctx, limit, func(tx *store.Tx) (bool, error) {
+	err = a.await(ctx, limit, func(tx *store.Tx) error {
 		reports, err := tx.Reports(time.Now())
 		t = Tally{}
 		for _, h := range hosts {
@@ -176,7 +137,13 @@ func (a Admin) awaitHosts(ctx context.Context, limit time.Duration, has func(*st
 				t.NotJoined = append(t.NotJoined, h.Current.Name)
 			}
 		}
-		return len(t.Online) == 0, err
+		if err == nil && len(t.Online) > 0 {
+			err = errSlow
+		}
+		return err
 	})
+	if errors.Is(err, errSlow) {
+		err = nil
+	}
 	return t, err
 }

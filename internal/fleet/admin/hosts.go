@@ -46,8 +46,12 @@ type Revocation struct {
 
 // Revoke shuts out, for good, every key that has had one of some names or addresses. If any is unknown it changes nothing.
 func (a Admin) Revoke(ctx context.Context, hosts []string, force bool) (r Revocation, err error) {
-	r.Head, err = a.update(ctx, func(tx *store.Tx) error {
+	r.Head, err = a.takeAway(ctx, func(tx *store.Tx) error {
+		r = Revocation{}
 		before, err := tx.Lighthouses()
+		if err == nil {
+			err = tx.NoteRevoking(hosts)
+		}
 		if err != nil {
 			return err
 		}

@@ -40,12 +40,11 @@ func (c *census) fleetProblems(ca cert.Certificate) []protocol.Problem {
 	found := problems{}
 	switch {
 	case c.anyAuthority(store.Signing):
-	case c.anyAuthority(store.CatchingUp):
-		needed := "a lighthouse that still has its state directory"
-		if c.restored {
-			needed = "every lighthouse, as the database is an old copy"
+		if len(c.absent) > 0 {
+			found.add("ledger", failure, adviceOn(c.absent), "Joins, renewals and changes wait until a lighthouse can store them.")
 		}
-		found.add("authority", failure, "start "+needed+", or to go on without, run 'laneway fleet serve' with --trust-database",
+	case c.anyAuthority(store.CatchingUp):
+		found.add("authority", failure, c.answers.Advice(),
 			"The authority signs nothing until a lighthouse has confirmed that its database is the newest.")
 	default:
 		found.add("authority", failure, "start 'laneway fleet serve'",
@@ -58,7 +57,7 @@ func (c *census) fleetProblems(ca cert.Certificate) []protocol.Problem {
 	}
 	if len(c.rules.Lighthouses) == 0 {
 		found.add("lighthouse", warning, "add one with 'laneway fleet policy'", "The rules name no lighthouse, so no new host can join.")
-	} else if !slices.ContainsFunc(c.hosts, func(h *store.Host) bool { return h.Witness && !h.ShutOut() }) {
+	} else if len(c.keepers) == 0 {
 		found.add("lighthouse", warning, "run 'laneway join' on each lighthouse",
 			"No lighthouse follows the fleet. None can pass policy on, or bring a restored database up to date.")
 	}

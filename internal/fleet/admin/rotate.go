@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/slackhq/nebula/cert"
+
 	"laneway/internal/fleet/keyring"
 	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
@@ -31,7 +33,7 @@ func stageOf(t *store.Trust) Stage {
 	switch {
 	case t.In(store.CANext) != nil:
 		return Trusting
-	case t.In(store.CAFormer) != nil:
+	case t.In(store.CAFormer) != nil && !t.In(store.CASigning).KeyIsLost():
 		return Renewing
 	}
 	return Settled
@@ -46,18 +48,18 @@ type Rotation struct {
 }
 
 // Stage returns the present one, and the CA that is signing.
-func (r Rotation) Stage(ctx context.Context) (Stage, *pki.Signer, error) {
+func (r Rotation) Stage(ctx context.Context) (Stage, cert.Certificate, error) {
 	trust, err := store.Read(ctx, r.Store, (*store.Tx).Trust)
 	if err != nil {
 		return 0, nil, err
 	}
-	signer, err := r.Keys.Signer(trust)
-	return stageOf(trust), signer, err
+	signing, err := trust.In(store.CASigning).Cert()
+	return stageOf(trust), signing, err
 }
 
-// Advance goes from a stage to the next, and returns once that is published.
+// Advance goes from a stage to the next, and returns once a ledger has that and it is published.
 func (r Rotation) Advance(ctx context.Context, from Stage) error {
-	head, err := r.update(ctx, func(tx *store.Tx) error {
+	head, err := r.Grant(ctx, func(tx *store.Tx) error {
 		trust, err := tx.Trust()
 		if err != nil {
 			return err
@@ -65,15 +67,14 @@ func (r Rotation) Advance(ctx context.Context, from Stage) error {
 		if stageOf(trust) != from {
 			return errors.New("another 'laneway fleet rotate-ca' is at work")
 		}
-		switch from {
-		case Settled:
+		switch next := trust.In(store.CANext); {
+		case from == Settled || from == Trusting && next.KeyIsLost():
 			if err := r.addSuccessor(trust); err != nil {
 				return err
 			}
-		case Trusting:
-			trust.In(store.CASigning).State = store.CAFormer
-			trust.In(store.CANext).State = store.CASigning
-		case Renewing:
+		case from == Trusting:
+			trust.In(store.CASigning).State, next.State = store.CAFormer, store.CASigning
+		case from == Renewing:
 			for old := trust.In(store.CAFormer); old != nil; old = trust.In(store.CAFormer) {
 				old.State, old.SealedKey = store.CARetired, nil
 			}
@@ -89,18 +90,22 @@ func (r Rotation) Advance(ctx context.Context, from Stage) error {
 
 // addSuccessor makes a CA with the same name, version, curve and limits, so that rules with ca_name and old Nebula hosts go on working.
 func (r Rotation) addSuccessor(trust *store.Trust) error {
-	old, err := r.Keys.Signer(trust)
+	old, err := trust.In(store.CASigning).Cert()
 	if err != nil {
 		return err
 	}
-	if r.Lifetime != 0 && r.Lifetime < min(leastCALifetime, keyring.Lifetime(old.Cert)) {
+	if r.Lifetime != 0 && r.Lifetime < min(leastCALifetime, keyring.Lifetime(old)) {
 		return fmt.Errorf("--duration: every certificate would expire in %v: m is minutes, and a year is 8760h", r.Lifetime)
 	}
-	next, err := pki.NewSigner(pki.Subject(old.Cert), r.Now(), cmp.Or(r.Lifetime, keyring.Lifetime(old.Cert)))
-	if err == nil {
-		trust.CAs = append(trust.CAs, r.Keys.Entry(next, store.CANext))
+	next, err := pki.NewSigner(pki.Subject(old), r.Now(), cmp.Or(r.Lifetime, keyring.Lifetime(old)))
+	if err != nil {
+		return err
 	}
-	return err
+	for lost := trust.In(store.CANext); lost != nil; lost = trust.In(store.CANext) {
+		lost.State = store.CAFormer
+	}
+	trust.CAs = append(trust.CAs, r.Keys.Entry(next, store.CANext))
+	return r.Keys.CheckFleet(trust)
 }
 
 // AwaitHosts waits for up to limit until every online host has done its part in the present stage.
@@ -111,6 +116,9 @@ func (r Rotation) AwaitHosts(ctx context.Context, limit time.Duration) (Tally, e
 		return Tally{}, err
 	}
 	serial, err := r.AwaitPublished(ctx, head)
+	if err == nil {
+		err = r.Confirm(ctx, head) // an earlier run may have failed at that
+	}
 	if err != nil {
 		return Tally{}, err
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/policy"
@@ -31,6 +32,11 @@ func (a Admin) SetRules(ctx context.Context, f RulesFile) (head int64, warnings 
 	if err != nil {
 		return 0, nil, err
 	}
+	if !f.Test { // the file would outrank any rules that a ledger has yet to bring
+		if err := a.AwaitSigning(ctx); err != nil {
+			return 0, nil, err
+		}
+	}
 	head, err = a.update(ctx, func(tx *store.Tx) error {
 		old, err := tx.Rules()
 		if err != nil {
@@ -51,9 +57,29 @@ func (a Admin) SetRules(ctx context.Context, f RulesFile) (head int64, warnings 
 			return err
 		}
 		rules.Changed = a.later(old.Changed)
-		return tx.PutRules(rules)
+		return putRules(tx, rules, f.Force)
 	})
 	return head, warnings, err
+}
+
+// putRules refuses to drop a lighthouse whose ledger is the only one with a confirmed change.
+func putRules(tx *store.Tx, rules *policy.Rules, force bool) error {
+	if err := CheckCaughtUp(tx); err != nil {
+		return err
+	}
+	before, err := tx.Keepers()
+	if err != nil {
+		return err
+	}
+	if err := tx.PutRules(rules); err != nil || force || len(before) == 0 {
+		return err
+	}
+	after, err := tx.Keepers()
+	if err == nil && after.Confirmed() < before.Confirmed() {
+		err = fmt.Errorf("lighthouses: those that stay lack some of the fleet's records: let %s reach the authority first, or pass --force",
+			strings.Join(after.Lacking(before.Confirmed()), " and "))
+	}
+	return err
 }
 
 // resolve puts overlay addresses in the place of names.

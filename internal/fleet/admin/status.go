@@ -51,7 +51,9 @@ type HostStatus struct {
 type census struct {
 	now         time.Time
 	serial      uint64
-	restored    bool
+	answers     store.Answers
+	keepers     store.Keepers
+	absent      []string // see store.Tx.AbsentKeepers
 	trust       *store.Trust
 	rules       *policy.Rules
 	authorities []*store.Authority
@@ -71,7 +73,7 @@ func (c *census) read(tx *store.Tx) (err error) {
 	if c.serial, err = tx.Serial(); err != nil {
 		return err
 	}
-	if c.restored, err = tx.Restored(); err != nil {
+	if err := c.readLedgers(tx); err != nil {
 		return err
 	}
 	if c.authorities, err = tx.Authorities(); err != nil {
@@ -81,6 +83,21 @@ func (c *census) read(tx *store.Tx) (err error) {
 		return err
 	}
 	c.reports, err = tx.Reports(time.Now())
+	return err
+}
+
+func (c *census) readLedgers(tx *store.Tx) error {
+	round, err := tx.Round()
+	if err != nil {
+		return err
+	}
+	if c.answers, err = tx.Answers(round); err != nil {
+		return err
+	}
+	if c.keepers, err = tx.Keepers(); err != nil {
+		return err
+	}
+	c.absent, err = tx.AbsentKeepers()
 	return err
 }
 

@@ -1,9 +1,9 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -19,13 +19,14 @@ func (a Admin) NewToken(ctx context.Context, grant *store.Token) (token protocol
 	_, _ = rand.Read(token.Secret[:]) // it never fails
 	grant.Hash = protocol.TokenHash(token.Secret[:])
 	// An authority that has only just been started has yet to say where it listens.
-	err = a.poll(ctx, publishTime, func(tx *store.Tx) (bool, error) {
+	if err := a.await(ctx, authorityTime, func(tx *store.Tx) error {
 		authorities, err := tx.Authorities()
-		token.Authorities = store.Addresses(authorities)
-		return len(authorities) > 0, err
-	})
-	if len(token.Authorities) == 0 {
-		return token, cmp.Or(err, ErrNoAuthority)
+		if token.Authorities = store.Addresses(authorities); err == nil && len(authorities) == 0 {
+			err = ErrNoAuthority
+		}
+		return err
+	}); err != nil {
+		return token, err
 	}
 	head, err := a.update(ctx, func(tx *store.Tx) error {
 		trust, err := tx.Trust()
@@ -45,7 +46,11 @@ func (a Admin) NewToken(ctx context.Context, grant *store.Token) (token protocol
 	if err != nil {
 		return token, err
 	}
-	return token, a.AwaitWitness(ctx, head)
+	if err = a.Confirm(ctx, head); isDelay(err) { // nobody gets its secret, so it should not be listed
+		_, _, failure := a.Withdraw(ctx, grant.ID())
+		err = errors.Join(err, failure)
+	}
+	return token, err
 }
 
 // checkGrant refuses now what the CA would refuse at each join.
@@ -69,14 +74,14 @@ func checkGrant(ca cert.Certificate, grant *store.Token) error {
 
 // Withdraw ends a token. The hosts that have joined with it stay.
 func (a Admin) Withdraw(ctx context.Context, id string) (token *store.Token, head int64, err error) {
-	head, err = a.update(ctx, func(tx *store.Tx) error {
+	head, err = a.takeAway(ctx, func(tx *store.Tx) error {
 		all, err := tx.Tokens()
 		if err != nil {
 			return err
 		}
 		i := slices.IndexFunc(all, func(t *store.Token) bool { return t.ID() == id })
 		if i < 0 {
-			return fmt.Errorf("there is no token %.40q: see 'laneway fleet token list'", id)
+			return fmt.Errorf("%w %.40q: see 'laneway fleet token list'", errNoToken, id)
 		}
 		token = all[i]
 		token.Withdrawn = true

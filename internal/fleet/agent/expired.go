@@ -1,35 +1,93 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/config"
+	"laneway/internal/fleet/protocol"
 	"laneway/internal/pki"
+	"laneway/internal/statedir"
 )
+
+// renewalTime bounds a start's wait for an authority that answers, but cannot renew yet.
+const renewalTime = 25 * time.Second
+
+var errNotRenewed = errors.New("the authority has no newer one: see 'laneway fleet status'")
 
 // RenewExpired asks the authority for a certificate if this host's ended while it was off, since
 // a daemon cannot start without one. Otherwise it returns s.
-func (s *State) RenewExpired(ctx context.Context, cfg *config.Config, m pki.Material, version string) (*State, error) {
-	i := slices.IndexFunc(s.certs, func(c cert.Certificate) bool { return time.Now().After(c.NotAfter()) })
-	if i < 0 {
+func (s *State) RenewExpired(ctx context.Context, cfg *config.Config, m pki.Material, dir statedir.Dir, version string) (*State, error) {
+	expired := s.expired()
+	if expired == nil {
 		return s, nil
 	}
-	client := newClient(func() (*State, *config.Config) { return s, cfg })
-	defer client.Close()
-	failed := func(err error) error {
-		return fmt.Errorf("pki.cert: %w, and cannot be renewed: %w", pki.CheckValidity(s.certs[i], time.Now()), err)
+	r := &renewal{state: s, version: version, witness: witness{dir: dir, trouble: func(error) {}}}
+	r.client = newClient(func() (*State, *config.Config) { return r.state, cfg })
+	defer r.client.Close()
+	defer r.witness.close()
+	err := r.client.Identify(ctx, m.Curve, m.Key)
+	if err == nil {
+		err = r.run(ctx)
 	}
-	if err := client.Identify(ctx, m.Curve, m.Key); err != nil {
-		return nil, failed(err)
-	}
-	update, err := client.Sync(ctx, s.report(version))
 	if err != nil {
-		return nil, failed(err)
+		return nil, fmt.Errorf("pki.cert: %w, and cannot be renewed: %w", expired, err)
 	}
-	return s.updated(update)
+	return r.state, nil
+}
+
+func (s *State) expired() error {
+	if i := slices.IndexFunc(s.certs, func(c cert.Certificate) bool { return time.Now().After(c.NotAfter()) }); i >= 0 {
+		return pki.CheckValidity(s.certs[i], time.Now())
+	}
+	return nil
+}
+
+// renewal syncs as a running host does, since the authority may first need this host's policy or ledger.
+type renewal struct {
+	state   *State
+	version string
+	client  *protocol.Client
+	witness witness
+}
+
+func (r *renewal) run(ctx context.Context) error {
+	var last error
+	for deadline, wait := time.Now().Add(renewalTime), false; r.state.expired() != nil; {
+		if time.Now().After(deadline) {
+			return cmp.Or(last, errNotRenewed)
+		}
+		switch last = r.sync(ctx, wait); {
+		case last == nil:
+		case r.witness.ledger == nil: // and so nobody waits for this host
+			return last
+		case errors.Is(last, errNotRenewed): // a new CA needs a ledger too
+			wait = true
+		case protocol.HasStatus(last, http.StatusServiceUnavailable):
+			time.Sleep(lighthouseRetry)
+		default:
+			return last
+		}
+	}
+	return nil
+}
+
+func (r *renewal) sync(ctx context.Context, wait bool) error {
+	report := r.state.report(r.version)
+	report.Wait = wait
+	update, err := r.witness.sync(ctx, r.client, r.state, report)
+	if err != nil || !update.HasNews() {
+		return cmp.Or(err, errNotRenewed)
+	}
+	r.witness.add(ctx, update.Records)
+	next, err := r.state.updated(update)
+	r.state = cmp.Or(next, r.state)
+	return err
 }

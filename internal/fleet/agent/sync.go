@@ -36,7 +36,7 @@ type session struct {
 
 // followAuthority syncs until ctx ends.
 func (a *Agent) followAuthority(ctx context.Context) {
-	s := &session{Agent: a, witness: witness{Agent: a}, problemsAt: time.Now(), client: newClient(func() (*State, *config.Config) {
+	s := &session{Agent: a, witness: a.newWitness(), problemsAt: time.Now(), client: newClient(func() (*State, *config.Config) {
 		state, cfg, _ := a.Daemon.InForce()
 		return state, cfg
 	})}
@@ -97,20 +97,11 @@ func (s *session) request(ctx context.Context, wait bool) (*protocol.Update, err
 	if written != nil && written.state == state { // or else the next report follows soon
 		r.Stored, r.Wait = written.err == nil, wait
 	}
-	r.Problems, r.Ledger = s.problems, s.witness.position(ctx, state, id)
-	r.LedgerEmpty = r.Ledger != nil && s.witness.ledger.Empty()
+	r.Problems = s.problems
 	if err := s.client.Identify(ctx, id.Curve(), id.PrivateKey()); err != nil {
 		return nil, err
 	}
-	update, err := s.client.Sync(ctx, r)
-	switch {
-	case err != nil:
-	case update.WantLedger && r.Ledger != nil:
-		err = s.witness.ledger.HandBack(ctx, func(page []protocol.Record) error { return s.client.Restore(ctx, protocol.Restore{Records: page}) })
-	case update.WantPolicy:
-		err = s.client.Restore(ctx, protocol.Restore{Policy: state.Policy.Bytes})
-	}
-	return update, err
+	return s.witness.sync(ctx, s.client, state, r)
 }
 
 func (s *State) report(version string) protocol.Sync {

@@ -3,13 +3,14 @@ package agent
 import (
 	"context"
 	"fmt"
+	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"laneway/internal/fleet/ledger"
 	"laneway/internal/fleet/protocol"
-	"laneway/internal/pki"
 	"laneway/internal/statedir"
 )
 
@@ -20,32 +21,69 @@ const (
 
 // witness keeps the ledger of a host that the policy names as a lighthouse. While it cannot, the host syncs as any other does.
 type witness struct {
-	*Agent
+	dir statedir.Dir
+	// trouble is told why the ledger cannot be kept, or nil.
+	trouble func(error)
+
 	ledger *ledger.Ledger // nil unless open
 	failed time.Time
 }
 
-// position returns the value for protocol.Sync.Ledger.
-func (w *witness) position(ctx context.Context, state *State, id *pki.Identity) *int64 {
-	if w.ledger == nil && time.Since(w.failed) >= ledgerRetry && slices.ContainsFunc(id.Addrs(), state.Policy.Rules.IsLighthouse) {
+func (a *Agent) newWitness() witness {
+	return witness{dir: a.Dir, trouble: func(err error) { a.note(&a.status.Ledger, err, ledgerTrouble) }}
+}
+
+// sync makes one Sync for any host, and hands back whatever the authority asks for.
+func (w *witness) sync(ctx context.Context, client *protocol.Client, state *State, r protocol.Sync) (*protocol.Update, error) {
+	if w.ledger == nil && time.Since(w.failed) >= ledgerRetry && state.isLighthouse() {
 		if err := w.open(ctx); err != nil {
 			w.fail(err)
 		}
 	}
-	if w.ledger == nil {
-		return nil
+	if w.ledger != nil {
+		r.Ledger, r.LedgerEmpty = new(w.ledger.Seq()), w.ledger.Empty()
 	}
-	return new(w.ledger.Seq())
+	update, err := client.Sync(ctx, r)
+	switch {
+	case err != nil:
+	case update.WantLedger && w.ledger != nil:
+		err = w.handBack(ctx, client)
+	case update.WantPolicy:
+		err = client.Restore(ctx, protocol.Restore{Policy: state.Policy.Bytes})
+	}
+	return update, err
 }
 
+func (s *State) isLighthouse() bool {
+	return slices.ContainsFunc(s.certs[len(s.certs)-1].Networks(), func(n netip.Prefix) bool { return s.Policy.Rules.IsLighthouse(n.Addr()) })
+}
+
+func (w *witness) path() string { return filepath.Join(string(w.dir), ledger.FileName) }
+
 func (w *witness) open(ctx context.Context) (err error) {
-	if w.Dir == statedir.None {
+	if w.dir == statedir.None {
 		return statedir.ErrNone
 	}
-	if err = w.Dir.Create(); err == nil {
-		w.ledger, err = ledger.Open(ctx, filepath.Join(string(w.Dir), ledger.FileName))
+	if err = w.dir.Create(); err == nil {
+		w.ledger, err = ledger.Open(ctx, w.path())
 	}
 	return err
+}
+
+// handBack fails only for the authority's sake. A ledger that is of no use must not keep policies from its host.
+func (w *witness) handBack(ctx context.Context, client *protocol.Client) (unsent error) {
+	err := w.ledger.HandBack(ctx, func(page []protocol.Record) error {
+		unsent = client.Restore(ctx, protocol.Restore{Records: page})
+		return unsent
+	})
+	if protocol.HasStatus(unsent, protocol.StatusForeignLedger) { // this machine has served another fleet, which may want it
+		w.close()
+		unsent, err = nil, os.Rename(w.path(), fmt.Sprint(w.path(), ".", time.Now().Unix()))
+	}
+	if err != nil && unsent == nil {
+		w.fail(err)
+	}
+	return unsent
 }
 
 // add takes the records of an update, which may be none.
@@ -59,13 +97,13 @@ func (w *witness) add(ctx context.Context, records []protocol.Record) {
 			return
 		}
 	}
-	w.note(&w.status.Ledger, nil, ledgerTrouble)
+	w.trouble(nil)
 }
 
 func (w *witness) fail(err error) {
 	w.close()
 	w.failed = time.Now()
-	w.note(&w.status.Ledger, fmt.Errorf("%s: %w", filepath.Join(string(w.Dir), ledger.FileName), err), ledgerTrouble)
+	w.trouble(fmt.Errorf("%s: %w", w.path(), err))
 }
 
 func (w *witness) close() {

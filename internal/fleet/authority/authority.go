@@ -2,7 +2,7 @@
 // signs a new policy whenever the database calls for one. The operator's commands only write to the database.
 //
 // An authority cannot always tell whether its database has been restored from a backup. So each run begins
-// by catching up with the lighthouses' ledgers, and signs nothing until then (catchup.go).
+// a round of catching up with the lighthouses' ledgers, and nothing is granted until that is over (catchup.go).
 package authority
 
 import (
@@ -28,7 +28,9 @@ type Options struct {
 	Keys  *keyring.Keyring
 	// Addresses are where hosts reach this authority.
 	Addresses []config.HostPort
-	// TrustDatabase lets it sign at once, with no lighthouse's word that the database is the newest.
+	// IsOwn reports whether this machine has an address.
+	IsOwn func(netip.Addr) bool
+	// TrustDatabase ends the first round without the lighthouses that do not answer.
 	TrustDatabase bool
 	Log           *slog.Logger
 	// Now is the clock by which certificates and tokens expire.
@@ -37,29 +39,33 @@ type Options struct {
 
 type authority struct {
 	Options
-	catchUp  catchUp
-	presence presence
-	failures failures
+	started     time.Time
+	presence    presence
+	failures    failures
+	witnesses   witnesses
+	invitations invitations
 
-	// edition is nil while the authority is catching up.
-	edition watched[*edition]
-	// head is the database's when it was last read, and witnessed how far a lighthouse has stored it.
-	head      watched[int64]
-	witnessed watched[store.Witnessed]
-	witnesses witnesses
+	standing watched[standing]
+	// head is the database's when it was last read, and confirmed how far the ledgers had that.
+	head, confirmed watched[int64]
 
 	// leaseFrom is where the search for a free address begins, unless it is nil. None above it was free.
 	leaseFrom atomic.Pointer[netip.Addr]
 
 	stepping sync.Mutex
 	row      store.Authority // as it was last written
+	nudges   int64           // the database's count of them by then
+	// publishFrom is when a policy may be signed in a round that is not over.
+	publishFrom time.Time
+	// servingSince is when, by Options.Now, hosts last could not have had their renewals.
+	servingSince time.Time
 }
 
 // Serve answers hosts on a TCP listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, o Options) error {
-	a := &authority{Options: o, presence: presence{hosts: map[string]*visitor{}}, row: store.Authority{ID: rand.Text(), Addresses: o.Addresses}}
-	if o.TrustDatabase {
-		a.catchUp.finish()
+	a := &authority{
+		Options: o, started: time.Now(), row: store.Authority{ID: rand.Text(), Addresses: o.Addresses},
+		presence: presence{hosts: map[string]*visitor{}}, witnesses: witnesses{lastPages: map[string]lastPage{}, unwritten: map[string]progress{}},
 	}
 	if err := a.step(ctx); err != nil {
 		return err

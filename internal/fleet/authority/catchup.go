@@ -1,85 +1,103 @@
 package authority
 
 import (
+	"cmp"
 	"context"
 	"net/http"
-	"sync"
 	"time"
 
+	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
 )
 
 const (
-	// secondOpinion is how long the other lighthouses have after one has vouched for the database, since that one may have been off.
+	// secondOpinion is how long the other lighthouses have before a policy is signed without them.
 	secondOpinion = 2 * time.Second
 	// catchUpWait is how long a request waits for the authority to catch up.
 	catchUpWait = secondOpinion + time.Second
+	// rollCall is how long the running hosts take to find an authority that has come back, and to show what they have.
+	rollCall = 7 * time.Second
 )
 
-var errCatchingUp = protocol.Refuse(http.StatusServiceUnavailable,
-	"the authority signs nothing until a lighthouse has confirmed that its database is the newest: see 'laneway fleet status'")
+// stage is how far an authority can rely on its database.
+type stage int
 
-// catchUp gathers the evidence that the database has lost nothing.
-type catchUp struct {
-	mu   sync.Mutex
-	done bool
-	// answers holds the first request of each lighthouse that had nothing which the database lacks.
-	answers map[string]answer
-	// heartbeats holds the other authorities' as they were first read. A backup has heartbeats too, but they stand still.
-	heartbeats map[string]time.Time
+const (
+	// waiting authorities sign nothing.
+	waiting stage = iota
+	// suspecting ones have cause to think it old. They publish, for the sake of revocations and of
+	// lighthouses that lack their address, but tell no host that its policy is the newest.
+	suspecting
+	// vouched ones have one ledger's word that it has lost nothing.
+	vouched
+	// granting ones have every ledger's.
+	granting
+)
+
+// standing is what an authority may do at present.
+type standing struct {
+	stage   stage
+	round   string
+	edition *edition // nil while waiting
+	reason  string   // why it is not granting
 }
 
-type answer struct {
-	at    time.Time
-	empty bool // its ledger was, so it vouches for nothing
+var noDatabase = standing{reason: "the authority cannot use its database: see its log"}
+
+func catchingUp(round store.Round, answers store.Answers) standing {
+	return standing{round: round.ID, reason: "the authority signs nothing until a lighthouse has confirmed that its database is the newest: " + answers.Advice()}
 }
 
-func (c *catchUp) finish() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.done = true
+func (s standing) refusal() *protocol.Refusal {
+	return protocol.Refuse(http.StatusServiceUnavailable, "%s", s.reason)
 }
 
-func (c *catchUp) restart() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.done, c.answers, c.heartbeats = false, nil, nil
-}
-
-func (c *catchUp) hear(host string, a answer) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.answers == nil {
-		c.answers = map[string]answer{}
+// catchUp begins, continues or ends a round. The caller holds a.stepping, and adds the edition.
+func (a *authority) catchUp(tx *store.Tx) (standing, error) {
+	round, err := a.currentRound(tx)
+	if err != nil {
+		return standing{}, err
 	}
-	if first, again := c.answers[host]; !again || first.empty {
-		c.answers[host] = a
+	if err := admin.RevokeAgain(tx); err != nil {
+		return standing{}, err
 	}
+	if !round.Over {
+		answers, err := tx.Answers(round)
+		if err != nil {
+			return standing{}, err
+		}
+		if !answers.Complete() {
+			if !a.TrustDatabase || time.Since(a.started) < rollCall {
+				return a.meanwhile(tx, round, answers)
+			}
+			a.Log.Warn("The database is trusted without the word of every lighthouse", "silent", answers.Silent, "emptied", answers.Emptied)
+		}
+		if err := tx.EndRound(round); err != nil {
+			return standing{}, err
+		}
+	}
+	return standing{stage: granting, round: round.ID}, tx.ForgetRevoking()
 }
 
-// caughtUp reports whether the authority may sign.
-func (a *authority) caughtUp(tx *store.Tx, others []*store.Authority) (bool, error) {
+// currentRound begins one as the authority starts, as another server takes over, and if the database has gone back.
+func (a *authority) currentRound(tx *store.Tx) (store.Round, error) {
+	round, roundErr := tx.Round()
+	restored, err := tx.Restored()
+	if err := cmp.Or(roundErr, err); err != nil {
+		return round, err
+	}
 	if intact, err := a.intact(tx); err != nil {
-		return false, err
+		return round, err
 	} else if !intact {
 		a.Log.Warn("The database has been rolled back, so the authority catches up before it signs again")
-		a.catchUp.restart()
-		a.witnesses.forget()
 		if err := tx.SetRestored(true); err != nil {
-			return false, err
+			return round, err
 		}
+	} else if round.ID != "" && a.row.Beats > 0 && (!round.Over || !restored) {
+		return round, nil
 	}
-	c := &a.catchUp
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.done = c.done || c.anotherSigns(others); !c.done {
-		var err error
-		if c.done, err = c.lighthousesAgree(tx); !c.done {
-			return false, err
-		}
-	}
-	return true, tx.SetRestored(false)
+	return tx.BeginRound()
 }
 
 // intact reports whether the database still has all that this run has seen in it.
@@ -88,76 +106,47 @@ func (a *authority) intact(tx *store.Tx) (bool, error) {
 	return tx.Includes(head)
 }
 
-func (c *catchUp) anotherSigns(others []*store.Authority) bool {
-	first := c.heartbeats == nil
-	if first {
-		c.heartbeats = map[string]time.Time{}
-	}
-	for _, other := range others {
-		if first {
-			c.heartbeats[other.ID] = other.Seen
-		} else if other.Phase == store.Signing && !other.Seen.Equal(c.heartbeats[other.ID]) {
-			return true
-		}
-	}
-	return false
-}
-
-// lighthousesAgree needs every ledger for a database that is known to be old, since a change may have reached only one.
-// Any other is most likely that of a plain restart, which one ledger ends, or none if none has been kept.
-func (c *catchUp) lighthousesAgree(tx *store.Tx) (bool, error) {
-	lighthouses, err := tx.Lighthouses()
-	if err != nil {
-		return false, err
-	}
+// meanwhile returns the standing in a round that cannot end yet.
+func (a *authority) meanwhile(tx *store.Tx, round store.Round, answers store.Answers) (standing, error) {
+	s := catchingUp(round, answers)
 	restored, err := tx.Restored()
 	if err != nil {
-		return false, err
+		return s, err
 	}
-	needsProof, vouched, allAnswered := restored, false, true
-	for _, h := range lighthouses {
-		a, answered := c.answers[h.ID]
-		vouches := answered && !a.empty
-		if vouches && !restored && time.Since(a.at) >= secondOpinion {
-			return true, nil
-		}
-		needsProof = needsProof || h.Witness
-		vouched = vouched || vouches
-		allAnswered = allAnswered && (answered || !h.Witness)
+	revoking, err := tx.Revoking()
+	last, _ := a.standing.load()
+	switch urgent := !restored && len(revoking) > 0; {
+	case last.round != round.ID || !answers.Vouched && !urgent:
+		a.publishFrom = time.Now().Add(secondOpinion)
+	case time.Now().Before(a.publishFrom):
+	case answers.Vouched && !restored:
+		s.stage = vouched
+	default:
+		s.stage = suspecting
 	}
-	return allAnswered && (vouched || !needsProof), nil
+	return s, err
 }
 
-// ready returns the edition in force, once there is one.
+// ready returns the edition in force, once the authority is granting.
 func (a *authority) ready(ctx context.Context) (*edition, error) {
-	if e := a.edition.await(ctx, catchUpWait, func(e *edition) bool { return e != nil }); e != nil {
-		return e, nil
+	s := a.standing.await(ctx, catchUpWait, func(s standing) bool { return s.stage == granting })
+	if s.stage != granting {
+		return nil, s.refusal()
 	}
-	return nil, errCatchingUp
+	return s.edition, nil
 }
 
-// issue runs a transaction that may sign a certificate, and then gives a lighthouse time to store its outcome.
+// issue runs a transaction that may sign a certificate. No host is given that until it is confirmed.
 func (a *authority) issue(ctx context.Context, f func(*store.Tx, *store.Trust) error) error {
-	var head int64
-	err := a.update(ctx, func(tx *store.Tx, trust *store.Trust) error {
-		intact, err := a.intact(tx)
-		if e, _ := a.edition.load(); err == nil && (!intact || e == nil) {
-			err = errCatchingUp
-		}
-		if err == nil {
-			err = f(tx, trust)
-		}
-		head = tx.Head()
-		return err
-	})
-	if err == nil {
-		a.witnessed.await(ctx, store.WitnessWait, func(w store.Witnessed) bool { return w.Covers(head) })
-	}
-	return err
-}
-
-func (a *authority) update(ctx context.Context, f func(*store.Tx, *store.Trust) error) error {
 	return a.Store.Update(ctx, func(tx *store.Tx) error {
+		if intact, err := a.intact(tx); err != nil {
+			return err
+		} else if !intact {
+			return admin.ErrRolledBack
+		}
+		if err := admin.BeginGrant(tx); err != nil {
+			return err
+		}
 		trust, err := tx.Trust()
 		if err != nil {
 			return err

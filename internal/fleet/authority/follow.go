@@ -2,6 +2,7 @@ package authority
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -40,69 +41,113 @@ func (a *authority) step(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, databaseTime)
 	defer cancel()
 	due, err := store.Read(ctx, a.Store, a.writeIsDue)
-	if err != nil || !due {
-		return err
+	if err == nil && due {
+		err = a.write(ctx)
 	}
-	return a.write(ctx)
+	if err != nil {
+		a.standing.store(noDatabase)
+	}
+	return err
 }
 
 func (a *authority) writeIsDue(tx *store.Tx) (bool, error) {
-	all, err := tx.Authorities()
-	if err != nil {
-		return false, err
-	}
-	own := a.witnesses.state()
-	a.witnessed.store(own.With(all))
+	nudges, err := tx.Nudges()
 	head, _ := a.head.load()
-	return tx.Head() != head || own != a.row.Witnessed || a.presence.changed() || time.Since(a.row.Seen) >= store.Heartbeat, nil
+	return tx.Head() != head || nudges != a.nudges || len(a.witnesses.news()) > 0 || a.presence.changed() || time.Since(a.row.Seen) >= store.Heartbeat, err
 }
 
-// write does all of an authority's own work in one transaction. The caller holds a.stepping.
+// beat is one transaction with all of an authority's own work.
+type beat struct {
+	row      store.Authority
+	reports  []*store.Report
+	progress map[string]progress
+
+	standing                standing
+	head, confirmed, nudges int64
+	changedHosts            []string
+}
+
+// write makes a beat. The caller holds a.stepping.
 func (a *authority) write(ctx context.Context) error {
-	last, _ := a.edition.load()
-	row, reports, own := a.row, a.presence.unwritten(time.Now()), a.witnesses.state()
-	row.Seen, row.Progress = time.Now(), store.Progress{Phase: store.CatchingUp, Witnessed: own}
-	var next *edition
-	var head int64
-	err := a.Store.Update(ctx, func(tx *store.Tx) error {
-		head = tx.Head()
-		others, err := a.otherAuthorities(tx)
-		if err != nil {
-			return err
-		}
-		ready, err := a.caughtUp(tx, others)
-		if err != nil {
-			return err
-		}
-		if ready {
-			if next, err = a.publish(tx, last, store.Addresses(append(others, &row))); err != nil {
+	last, _ := a.standing.load()
+	b := &beat{row: a.row, reports: a.presence.unwritten(time.Now()), progress: a.witnesses.news()}
+	b.row.Seen, b.row.Beats, b.row.Progress = time.Now(), a.row.Beats+1, store.Progress{Phase: store.CatchingUp}
+	if err := a.Store.Update(ctx, func(tx *store.Tx) error {
+		for _, part := range []func(*store.Tx, *beat) error{a.putNews, a.decide, a.takeStock} {
+			if err := part(tx, b); err != nil {
 				return err
 			}
-			row.Phase, row.Published, row.Serial = store.Signing, head, next.Serial
 		}
-		return putReports(tx, &row, reports)
-	})
-	if err != nil {
+		return tx.PutAuthority(b.row)
+	}); err != nil {
 		return err
 	}
-	a.row = row
-	a.presence.written(reports)
-	a.edition.store(next) // first, or a rolled-back database would pass for intact while there is an edition
-	a.head.store(head)
-	if next != nil && (last == nil || last.Serial != next.Serial) {
-		a.Log.Info("A policy is in force", "serial", next.Serial, "blocklist", len(next.Blocklist))
+	a.row, a.nudges = b.row, b.nudges
+	a.TrustDatabase = a.TrustDatabase && b.standing.stage != granting
+	a.presence.written(b.reports)
+	a.witnesses.written(b.progress)
+	a.confirmed.store(b.confirmed)
+	a.standing.store(b.standing)
+	a.head.store(b.head)
+	a.presence.wake(b.changedHosts)
+	if e := b.standing.edition; e != nil && (last.edition == nil || last.edition.Serial != e.Serial) {
+		a.Log.Info("A policy is in force", "serial", e.Serial, "blocklist", len(e.Blocklist))
 	}
 	return nil
 }
 
-func putReports(tx *store.Tx, row *store.Authority, reports []*store.Report) error {
-	for _, r := range reports {
-		r.Authority = row.ID
+// putNews writes what the hosts have said.
+func (a *authority) putNews(tx *store.Tx, b *beat) error {
+	for _, r := range b.reports {
+		r.Authority = b.row.ID
 		if err := tx.PutReport(r); err != nil {
 			return err
 		}
 	}
-	return tx.PutAuthority(row)
+	for host, p := range b.progress {
+		if err := a.putProgress(tx, host, p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decide finds the authority's standing, and publishes if that allows it.
+func (a *authority) decide(tx *store.Tx, b *beat) error {
+	others, err := a.otherAuthorities(tx)
+	if err != nil {
+		return err
+	}
+	if b.standing, err = a.catchUp(tx); err != nil {
+		return err
+	}
+	if err := a.dropExpired(tx, b.standing); err != nil || b.standing.stage == waiting {
+		return err
+	}
+	last, _ := a.standing.load()
+	if b.standing.edition, err = a.publish(tx, last.edition, store.Addresses(append(others, &b.row))); err != nil {
+		return err
+	}
+	if b.row.Published, b.row.Serial = tx.Head(), b.standing.edition.Serial; b.standing.stage == granting {
+		b.row.Phase = store.Signing
+	}
+	return nil
+}
+
+// takeStock reads what the waiting requests are woken by.
+func (a *authority) takeStock(tx *store.Tx, b *beat) error {
+	keepers, err := tx.Keepers()
+	if err != nil {
+		return err
+	}
+	if before, _ := a.head.load(); before != 0 {
+		if b.changedHosts, err = tx.HostsAfter(before); err != nil {
+			return err
+		}
+	}
+	b.head, b.confirmed = tx.Head(), keepers.Confirmed()
+	b.nudges, err = tx.Nudges()
+	return err
 }
 
 // otherAuthorities also drops the rows of earlier runs at this one's addresses, and of those long gone.
@@ -129,8 +174,8 @@ func (a *authority) signOff(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, databaseTime)
 	defer cancel()
 	a.row.Seen, a.row.Phase = time.Now(), store.Stopped
-	reports := a.presence.unwritten(never)
-	if err := a.Store.Update(ctx, func(tx *store.Tx) error { return putReports(tx, &a.row, reports) }); err != nil {
+	last := &beat{row: a.row, reports: a.presence.unwritten(never)}
+	if err := a.Store.Update(ctx, func(tx *store.Tx) error { return errors.Join(a.putNews(tx, last), tx.PutAuthority(a.row)) }); err != nil {
 		a.Log.Warn("Cannot note in the database that the authority has stopped", "error", err)
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
 )
@@ -87,6 +88,9 @@ func (a *authority) screenRestore(ctx context.Context, from caller) error {
 		return err
 	}
 	a.failures.count(from.addr.Addr())
+	if _, invited := a.invitations.get(from); invited {
+		return nil
+	}
 	return a.screenMember(ctx, from)
 }
 
@@ -118,12 +122,15 @@ func (e endpoint[T]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	refusal, meant := errors.AsType[*protocol.Refusal](err)
+	delay, delayed := errors.AsType[admin.Delay](err)
 	switch {
+	case delayed:
+		refusal = protocol.Refuse(http.StatusServiceUnavailable, "%v", delay)
 	case !meant:
 		if r.Context().Err() == nil {
 			e.Log.Error("A request failed", "path", r.URL.Path, "from", from.addr, "error", err)
 		}
-		refusal = protocol.Refuse(http.StatusServiceUnavailable, "the authority cannot use its database: see its log")
+		refusal = noDatabase.refusal()
 	case refusal.Final():
 		e.failures.count(from.addr.Addr())
 		e.Log.Info("Refused a request", "path", r.URL.Path, "from", from.addr, "reason", refusal.Reason)
@@ -136,6 +143,9 @@ func (e endpoint[T]) answer(w http.ResponseWriter, r *http.Request, from caller)
 	defer cancel()
 	if from.key, err = protocol.Authenticate(r, e.Keys.Exchange); err != nil {
 		return nil, cmp.Or(e.screenSource(ctx, from), err)
+	}
+	if s, _ := e.standing.load(); s == noDatabase { // at once, so that the host tries another authority
+		return nil, s.refusal()
 	}
 	if err := e.screen(ctx, from); err != nil {
 		return nil, err

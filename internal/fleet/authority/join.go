@@ -2,18 +2,16 @@ package authority
 
 import (
 	"context"
-	"net/http"
 	"time"
 
+	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
 )
 
-// crowdWait leaves a host the time to hear why its join waits.
-const crowdWait = 5 * time.Second
-
-var errUnwitnessed = protocol.Refuse(http.StatusServiceUnavailable,
-	"a join waits until a lighthouse has stored it: let one reach the authority, or revoke those that are gone for good")
+// ledgerWait leaves a host the time to hear why its join waits. It is no shorter because in a crowd
+// the ledger queues behind the other joins, and a request that was repeated would lengthen that queue.
+const ledgerWait = 7 * time.Second
 
 // join confirms nothing that only the database has, since a restore would then give the address and the token's use out again.
 func (a *authority) join(ctx context.Context, from caller, j *protocol.Join) (*protocol.Update, error) {
@@ -30,14 +28,9 @@ func (a *authority) join(ctx context.Context, from caller, j *protocol.Join) (*p
 	}); err != nil {
 		return nil, err
 	}
-	// In a crowd the ledger queues behind the other joins, and a request that was repeated would lengthen that queue.
-	w := a.witnessed.await(ctx, crowdWait, func(w store.Witnessed) bool { return w.Covers(head) })
-	if w.Head < head && !a.TrustDatabase {
-		if kept, err := store.Read(ctx, a.Store, (*store.Tx).HasWitness); err != nil {
-			return nil, err
-		} else if kept {
-			return nil, errUnwitnessed
-		}
+	a.confirmed.await(ctx, ledgerWait, func(confirmed int64) bool { return confirmed >= head })
+	if err := a.Store.View(ctx, func(tx *store.Tx) error { return admin.CheckConfirmed(tx, head) }); err != nil {
+		return nil, err
 	}
 	a.Log.Info("A host has joined", "name", h.Current.Name, "address", h.Current.Addrs[0], "from", from.addr)
 	return &protocol.Update{Policy: e.Bytes, Certificate: h.Certificate}, nil

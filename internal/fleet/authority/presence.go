@@ -41,6 +41,8 @@ type visitor struct {
 	open      int       // requests
 	goneAfter time.Time // once none is open
 	limit     *rate.Limiter
+	// newRow tells the host's open request, or else its next, that its row has changed.
+	newRow chan struct{}
 	// unwritten is the copy of the report that the database has yet to get, or nil.
 	unwritten *store.Report
 }
@@ -76,7 +78,7 @@ func (v *visit) report(r store.Report) {
 	defer v.mu.Unlock()
 	if v.visitor == nil {
 		if v.hosts[r.Host] == nil {
-			v.hosts[r.Host] = &visitor{limit: rate.NewLimiter(syncRate, syncBurst)}
+			v.hosts[r.Host] = &visitor{limit: rate.NewLimiter(syncRate, syncBurst), newRow: make(chan struct{}, 1)}
 		}
 		v.visitor = v.hosts[r.Host]
 		v.visitor.open++
@@ -85,6 +87,17 @@ func (v *visit) report(r store.Report) {
 	if !reflect.DeepEqual(v.visitor.report, r) {
 		v.visitor.set(r)
 		v.news = true
+	}
+}
+
+// wake tells the requests of some hosts that their rows have changed.
+func (p *presence) wake(hosts []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, host := range hosts {
+		if v := p.hosts[host]; v != nil && len(v.newRow) == 0 {
+			v.newRow <- struct{}{}
+		}
 	}
 }
 

@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"time"
+
 	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/config"
@@ -15,16 +17,31 @@ type edition struct {
 	caFingerprint string
 }
 
-// publish returns the edition that the database calls for, and signs a policy if the one in force says anything else.
-// It returns last, which may be nil, if nothing has changed.
-func (a *authority) publish(tx *store.Tx, last *edition, authorities []config.HostPort) (*edition, error) {
-	freed, err := tx.DropExpired(a.Now())
+// dropGrace is how long ephemeral hosts have to ask for the renewals that an outage has kept from them.
+const dropGrace = time.Minute
+
+// dropExpired forgets ephemeral hosts, unless it may be the authority's fault that they have expired.
+func (a *authority) dropExpired(tx *store.Tx, s standing) error {
+	absent, err := tx.AbsentKeepers() // as it is when the authority's network is down
 	if err != nil {
-		return nil, err
+		return err
 	}
+	if s.stage != granting || len(absent) > 0 || !a.row.Running(time.Now().Round(0)) { // by the wall clock, which goes on in a suspend
+		a.servingSince = a.Now()
+	}
+	if a.Now().Sub(a.servingSince) < dropGrace {
+		return nil
+	}
+	freed, err := tx.DropExpired(a.Now())
 	if freed > 0 {
 		a.leaseFrom.Store(nil)
 	}
+	return err
+}
+
+// publish returns the edition that the database calls for, and signs a policy if the one in force says anything else.
+// It returns last, which may be nil, if nothing has changed.
+func (a *authority) publish(tx *store.Tx, last *edition, authorities []config.HostPort) (*edition, error) {
 	trust, err := tx.Trust()
 	if err != nil {
 		return nil, err
@@ -63,7 +80,7 @@ func (a *authority) compose(tx *store.Tx, trust *store.Trust, authorities []conf
 		return p, err
 	}
 	p.Rules = *rules
-	p.Blocklist, err = tx.Blocklist(a.Now())
+	p.Blocklist, err = tx.PolicyBlocklist(a.Now())
 	return p, err
 }
 
@@ -72,6 +89,11 @@ func (a *authority) sign(tx *store.Tx, wanted policy.Policy, last *policy.Signed
 	if err != nil || inForce != nil && inForce.Says(wanted) {
 		return inForce, err
 	}
+	revocations, err := tx.Revocations(wanted.Blocklist)
+	if err != nil {
+		return nil, err
+	}
+	wanted.Describe(revocations)
 	serial, err := tx.Serial()
 	if err != nil {
 		return nil, err

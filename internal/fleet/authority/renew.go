@@ -24,18 +24,12 @@ func renewalIsDue(h *store.Host, e *edition, now time.Time) bool {
 
 // refresh brings the row of a waiting host up to date with an edition. It reads the database only if
 // it has cause, since a new edition wakes every host at once.
-func (a *authority) refresh(ctx context.Context, h *store.Host, e *edition, witness bool) (*store.Host, error) {
-	reread := func(tx *store.Tx) (*store.Host, error) {
-		fresh, err := tx.Host(h.ID)
-		if err == nil && (fresh == nil || fresh.ShutOut()) {
-			err = errRevoked
-		}
-		return fresh, err
-	}
+func (a *authority) refresh(ctx context.Context, h *store.Host, e *edition) (*store.Host, error) {
+	reread := func(tx *store.Tx) (*store.Host, error) { return liveHost(tx, h.ID) }
 	if _, blocked := slices.BinarySearch(e.Blocklist, h.Current.Fingerprint); blocked {
 		return store.Read(ctx, a.Store, reread)
 	}
-	if !renewalIsDue(h, e, a.Now()) && (h.Witness || !witness) {
+	if !renewalIsDue(h, e, a.Now()) {
 		return h, nil
 	}
 	var fresh *store.Host
@@ -43,7 +37,6 @@ func (a *authority) refresh(ctx context.Context, h *store.Host, e *edition, witn
 		if fresh, err = reread(tx); err != nil {
 			return err
 		}
-		fresh.Witness = fresh.Witness || witness
 		if renewalIsDue(fresh, e, a.Now()) {
 			if err := a.Keys.Renew(trust, fresh, a.Now()); err != nil {
 				return err

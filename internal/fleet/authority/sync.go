@@ -2,122 +2,231 @@ package authority
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
 )
 
-var errRevoked = forbid("this host has been revoked")
+var (
+	errRevoked = forbid("this host has been revoked")
+	// errNewRound has a request that was waiting compared with the database again.
+	errNewRound = errors.New("a round has begun")
+)
 
-func (a *authority) sync(ctx context.Context, from caller, s *protocol.Sync) (*protocol.Update, error) {
-	visit, err := a.presence.arrive(from.id())
-	if err != nil {
+// syncRequest is a Sync while it is being answered.
+type syncRequest struct {
+	*protocol.Sync
+	from   caller
+	visit  *visit
+	header policy.Header
+	certs  []cert.Certificate
+	// timeout ends the wait for news.
+	timeout <-chan time.Time
+
+	host *store.Host
+	// unconfirmed is the change that gave the host a certificate which it cannot have yet, and withheld says why.
+	unconfirmed int64
+	withheld    error
+}
+
+func (a *authority) sync(ctx context.Context, from caller, s *protocol.Sync) (_ *protocol.Update, err error) {
+	r := &syncRequest{Sync: s, from: from, timeout: time.After(catchUpWait)}
+	if s.Wait {
+		r.timeout = time.After(protocol.PollTime)
+	}
+	if r.visit, err = a.presence.arrive(from.id()); err != nil {
 		return nil, err
 	}
-	defer visit.leave(ctx)
-	header, err := policy.ParseHeader(s.Header)
-	if err != nil {
+	defer r.visit.leave(ctx)
+	if r.header, err = policy.ParseHeader(s.Header); err != nil {
 		return nil, protocol.Refuse(http.StatusBadRequest, "%v", err)
 	}
-	certs, err := pki.ParseCerts([]byte(s.Certificate))
-	if err != nil {
+	if !a.inForce(r.header) && !r.header.SignedBy(a.Keys.Public()) {
+		return nil, protocol.Refuse(http.StatusBadRequest, "%v", policy.ErrForged)
+	}
+	if r.certs, err = pki.ParseCerts([]byte(s.Certificate)); err != nil {
 		return nil, protocol.Refuse(http.StatusBadRequest, "certificate: %v", err)
 	}
-	var h *store.Host
+	for {
+		if update, err := a.syncInRound(ctx, r); !errors.Is(err, errNewRound) {
+			return update, err
+		}
+	}
+}
+
+func (a *authority) inForce(h policy.Header) bool {
+	s, _ := a.standing.load()
+	return s.edition != nil && s.edition.Header == h
+}
+
+// syncInRound takes what the caller has before it judges the caller, which an old database cannot do.
+func (a *authority) syncInRound(ctx context.Context, r *syncRequest) (*protocol.Update, error) {
+	s, _ := a.standing.load()
+	if err := a.hearAnswer(ctx, r); err != nil {
+		return nil, err
+	}
 	var lacks protocol.Update
 	if err := a.Store.View(ctx, func(tx *store.Tx) (err error) {
-		if h, err = tx.Host(from.id()); err == nil {
-			lacks, err = a.compare(tx, header, s.Ledger)
+		if r.host, err = tx.Host(r.from.id()); err == nil {
+			lacks, err = a.compare(tx, r)
 		}
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	if h == nil || slices.ContainsFunc(certs, func(c cert.Certificate) bool { return h.Find(c) == nil }) {
-		if h, err = a.learn(ctx, h, from, s.Certificate); err != nil {
-			return nil, err
-		}
-	}
-	if h.ShutOut() {
-		return nil, errRevoked
-	}
-
-	visit.report(store.Report{
-		Host: h.ID, From: from.addr.String(), Version: s.Version, Serial: header.Serial, Stored: s.Stored,
-		Issuer: certs[0].Issuer(), Expires: certs[0].NotAfter().UTC(), Problems: s.Problems,
-	})
 	if lacks.WantLedger || lacks.WantPolicy {
 		return &lacks, nil
 	}
-	if s.Ledger != nil {
-		a.catchUp.hear(h.ID, answer{time.Now(), s.LedgerEmpty})
+	if err := a.recognise(ctx, r); protocol.IsForbidden(err) && s.stage < vouched {
+		return nil, s.refusal()
+	} else if err != nil {
+		return nil, err
 	}
-	return a.awaitNews(ctx, h, header.Serial, s)
+	r.visit.report(store.Report{
+		Host: r.host.ID, From: r.from.addr.String(), Version: r.Version, Serial: r.header.Serial, Stored: r.Stored, Problems: r.Problems,
+		Issuer: r.certs[0].Issuer(), Fingerprint: pki.Fingerprint(r.certs[len(r.certs)-1]), Expires: r.certs[0].NotAfter().UTC(),
+	})
+	return a.awaitNews(ctx, r, s.round)
 }
 
-// compare asks for what a host has and the database lacks. The ledger comes first, since it tells when
-// a revoked certificate expires and a policy does not.
-func (a *authority) compare(tx *store.Tx, header policy.Header, ledger *int64) (protocol.Update, error) {
-	if ledger != nil {
-		if included, err := tx.Includes(*ledger); err != nil || !included {
-			return protocol.Update{WantLedger: true}, err
+func (a *authority) recognise(ctx context.Context, r *syncRequest) (err error) {
+	if r.host == nil || slices.ContainsFunc(r.certs, func(c cert.Certificate) bool { return r.host.Find(c) == nil }) {
+		if r.host, err = a.learn(ctx, r.host, r.from, r.Certificate); err != nil {
+			return err
 		}
 	}
-	if e, _ := a.edition.load(); e != nil && e.Header == header {
-		return protocol.Update{}, nil
+	if r.host.ShutOut() {
+		return errRevoked
 	}
-	known, err := tx.KnowsPolicy(header)
-	if err == nil && !known && !header.SignedBy(a.Keys.Public()) {
-		err = protocol.Refuse(http.StatusBadRequest, "%v", policy.ErrForged)
-	}
-	return protocol.Update{WantPolicy: !known}, err
+	return nil
 }
 
 // awaitNews returns as soon as there is something for the host, or it has waited long enough.
-func (a *authority) awaitNews(ctx context.Context, h *store.Host, serial uint64, s *protocol.Sync) (*protocol.Update, error) {
-	for timeout := time.After(protocol.PollTime); ; {
-		_, newEdition := a.edition.load()
+func (a *authority) awaitNews(ctx context.Context, r *syncRequest, round string) (*protocol.Update, error) {
+	for {
+		s, newStanding := a.standing.load()
 		_, newRecords := a.head.load()
-		e, err := a.ready(ctx)
+		_, newlyConfirmed := a.confirmed.load()
+		if s == noDatabase {
+			return nil, s.refusal()
+		} else if s.round != round {
+			return nil, errNewRound
+		}
+		update, err := a.news(ctx, r, s)
 		if err != nil {
 			return nil, err
+		} else if r.isAnswered(update, s) {
+			return update, r.excuse(update, s, a.Now())
 		}
-		witness := s.Ledger != nil && slices.ContainsFunc(h.Current.Addrs, e.Rules.IsLighthouse)
-		if h, err = a.refresh(ctx, h, e, witness && !s.LedgerEmpty); err != nil {
-			return nil, err
+		if r.withheld == nil {
+			newlyConfirmed = nil
 		}
-		update := &protocol.Update{}
-		if e.Serial > serial {
-			update.Policy = e.Bytes
-		}
-		if h.Certificate != s.Certificate {
-			update.Certificate = h.Certificate
-		}
-		if !witness {
+		if r.Ledger == nil {
 			newRecords = nil
-		} else if err := a.addRecords(ctx, update, *s.Ledger); err != nil {
-			return nil, err
-		}
-		if !s.Wait || update.Policy != nil || update.Certificate != "" || update.Records != nil || update.WantLedger {
-			return update, nil
 		}
 		select {
-		case <-newEdition:
+		case <-newStanding:
 		case <-newRecords:
-		case <-timeout:
-			return update, nil
+		case <-newlyConfirmed:
+		case <-r.visit.visitor.newRow:
+			if err := a.Store.View(ctx, r.readHost); err != nil {
+				return nil, err
+			}
+		case <-r.timeout:
+			return update, r.excuse(update, s, a.Now())
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		if e, _ := a.edition.load(); e == nil { // the database has been rolled back, and the next request is compared with it
-			return update, nil
+	}
+}
+
+func liveHost(tx *store.Tx, id string) (*store.Host, error) {
+	h, err := tx.Host(id)
+	if err == nil && (h == nil || h.ShutOut()) {
+		err = errRevoked
+	}
+	return h, err
+}
+
+func (r *syncRequest) readHost(tx *store.Tx) (err error) {
+	r.host, err = liveHost(tx, r.host.ID)
+	return err
+}
+
+// news returns what the host can be given now.
+func (a *authority) news(ctx context.Context, r *syncRequest, s standing) (update *protocol.Update, err error) {
+	update = &protocol.Update{}
+	if s.stage == waiting {
+		return update, nil
+	}
+	if s.edition.Serial > r.header.Serial {
+		update.Policy = s.edition.Bytes
+	}
+	if s.stage == granting {
+		if r.host, err = a.refresh(ctx, r.host, s.edition); err != nil {
+			return nil, err
+		}
+		if err := a.addCertificate(ctx, update, r); err != nil {
+			return nil, err
 		}
 	}
+	if r.Ledger != nil && slices.ContainsFunc(r.host.Current.Addrs, s.edition.Rules.IsLighthouse) {
+		err = a.addRecords(ctx, update, r)
+	}
+	return update, err
+}
+
+// addCertificate gives out none that a restore would forget, since a revocation would then miss it.
+func (a *authority) addCertificate(ctx context.Context, u *protocol.Update, r *syncRequest) error {
+	if confirmed, _ := a.confirmed.load(); r.host.Certificate == r.Certificate || confirmed < r.unconfirmed {
+		return nil
+	}
+	return a.Store.View(ctx, func(tx *store.Tx) (err error) {
+		if err := r.readHost(tx); err != nil {
+			return err
+		}
+		if r.unconfirmed, err = tx.HostSeq(r.host.ID); err != nil {
+			return err
+		}
+		if r.withheld = admin.CheckCaughtUp(tx); r.withheld == nil {
+			r.withheld = admin.CheckConfirmed(tx, r.unconfirmed)
+		}
+		if r.withheld == nil {
+			u.Certificate = r.host.Certificate
+		}
+		return nil
+	})
+}
+
+// isAnswered reports whether an update is worth sending before the timeout.
+func (r *syncRequest) isAnswered(u *protocol.Update, s standing) bool {
+	switch {
+	case u.Certificate != "" || u.Records != nil || u.WantLedger:
+		return true
+	case u.Policy != nil: // one that blocks the host's certificate had better come with the next
+		return r.withheld == nil || !slices.ContainsFunc(r.certs, s.edition.Blocks)
+	}
+	return !r.Wait && r.withheld == nil && s.stage >= vouched
+}
+
+// excuse takes the place of an empty update, which tells a host that it has the newest policy and is owed no certificate.
+func (r *syncRequest) excuse(u *protocol.Update, s standing, now time.Time) error {
+	expired := slices.ContainsFunc(r.certs, func(c cert.Certificate) bool { return now.After(c.NotAfter()) })
+	switch {
+	case u.HasNews():
+	case s.stage < vouched || expired && s.stage < granting:
+		return s.refusal()
+	case expired:
+		return r.withheld
+	}
+	return nil
 }

@@ -3,62 +3,128 @@ package authority
 import (
 	"context"
 	"encoding/json"
-	"net/http"
+	"maps"
+	"net/netip"
 	"slices"
-	"strings"
 	"sync"
-	"time"
 
-	"laneway/internal/fleet/policy"
+	"laneway/internal/config"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
-	"laneway/internal/pki"
 )
 
-// witnesses follows the lighthouses that keep the ledger through this authority.
+// witnesses follows the lighthouses that keep the ledger through this authority, by their IDs.
 type witnesses struct {
-	mu    sync.Mutex
-	seq   int64
-	heard time.Time
+	mu sync.Mutex
+	// lastPages has the latest page that left a lighthouse nothing to fetch. Only such a page proves anything
+	// once it is stored, since a row that changes again moves to a later one.
+	lastPages map[string]lastPage
+	unwritten map[string]progress
 }
 
-func (w *witnesses) stored(seq int64) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.seq, w.heard = max(w.seq, seq), time.Now()
+// lastPage ends with the record numbered seq, and was read when the database was at head.
+type lastPage struct{ seq, head int64 }
+
+// progress is the word of a lighthouse that has stored every change up to head.
+type progress struct {
+	head int64
+	from netip.Addr
 }
 
-func (w *witnesses) forget() {
+func (w *witnesses) sent(host string, page lastPage) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.seq = 0
+	w.lastPages[host] = page
 }
 
-func (w *witnesses) state() store.Witnessed {
+// hear takes a lighthouse's position.
+func (w *witnesses) hear(from caller, seq int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return store.Witnessed{Head: w.seq, Connected: time.Since(w.heard) < protocol.PollTime+nextPollTime}
+	if page, sent := w.lastPages[from.id()]; sent && page.seq == seq {
+		w.unwritten[from.id()] = progress{page.head, from.addr.Addr().Unmap()}
+	}
+}
+
+func (w *witnesses) news() map[string]progress {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return maps.Clone(w.unwritten)
+}
+
+func (w *witnesses) written(news map[string]progress) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	maps.DeleteFunc(w.unwritten, func(host string, p progress) bool { return news[host] == p })
+}
+
+// putProgress makes a lighthouse a Witness, if it is none yet.
+func (a *authority) putProgress(tx *store.Tx, host string, p progress) error {
+	if included, err := tx.Includes(p.head); err != nil || !included { // as after a failover
+		return err
+	}
+	h, err := tx.Host(host)
+	if err != nil || h == nil {
+		return err
+	}
+	l, err := tx.Ledger(host)
+	if err != nil {
+		return err
+	}
+	if !h.Witness {
+		h.Witness = true
+		if err := tx.PutHost(h); err != nil {
+			return err
+		}
+		l.Since = tx.Head()
+	}
+	l.Stored, l.Waived = max(l.Stored, p.head), false
+	if l.BesideDatabase, err = a.besideDatabase(tx, h, p.from); err != nil {
+		return err
+	}
+	return tx.PutLedger(l)
+}
+
+// besideDatabase reports whether a lighthouse that calls from an address is on the database's machine.
+func (a *authority) besideDatabase(tx *store.Tx, h *store.Host, from netip.Addr) (bool, error) {
+	server, err := tx.ServerAddr()
+	if err != nil || server.IsValid() && !a.IsOwn(server) {
+		return from == server, err
+	}
+	rules, err := tx.Rules()
+	if err != nil {
+		return false, err
+	}
+	// In a cloud, a machine calls itself through a NAT, from an address that none of its interfaces has.
+	for _, l := range rules.Lighthouses {
+		if slices.Contains(h.Current.Addrs, l.Addr) && slices.ContainsFunc(a.Addresses, func(own config.HostPort) bool {
+			return own.Host == from.String() || slices.ContainsFunc(l.Remotes, func(r config.HostPort) bool { return r.Host == own.Host })
+		}) {
+			return true, nil
+		}
+	}
+	return a.IsOwn(from), nil
 }
 
 // recordLabel keeps a record from passing for another, or for anything else that the keyring seals.
 func recordLabel(id string) string { return "record " + id }
 
-// addRecords gives a lighthouse that has stored the ledger up to seq its next page.
-func (a *authority) addRecords(ctx context.Context, u *protocol.Update, seq int64) error {
+// addRecords gives a lighthouse its next page. That replaces records, so the database must first have all of them.
+func (a *authority) addRecords(ctx context.Context, u *protocol.Update, r *syncRequest) error {
 	return a.Store.View(ctx, func(tx *store.Tx) error {
-		// The database may have been rolled back while the request waited, and a later record would hide that.
-		if included, err := tx.Includes(seq); err != nil || !included {
-			u.WantLedger = true
+		round, err := tx.Round()
+		if err != nil || round.ID == "" || r.LedgerEmpty && !round.Over { // it would then vouch for what it was given
 			return err
 		}
+		if u.WantLedger, err = a.wantsLedger(tx, r); err != nil || u.WantLedger {
+			return err
+		}
+		seq := *r.Ledger
+		a.witnesses.hear(r.from, seq)
 		rows, err := tx.RowsAfter(seq)
 		if err != nil {
 			return err
 		}
-		if len(rows) == 0 {
-			seq = tx.Head() // any later changes were to rows that have been dropped
-		}
-		a.witnesses.stored(seq)
 		for i, size := 0, 0; i < len(rows) && size < protocol.PageBytes; i++ {
 			plain, err := json.Marshal(rows[i])
 			if err != nil {
@@ -66,91 +132,12 @@ func (a *authority) addRecords(ctx context.Context, u *protocol.Update, seq int6
 			}
 			id := string(rows[i].Table) + "/" + rows[i].ID
 			u.Records = append(u.Records, protocol.Record{ID: id, Seq: rows[i].Seq, Until: rows[i].DropAt, Sealed: a.Keys.Seal(recordLabel(id), plain)})
-			size += len(plain)
+			seq, size = rows[i].Seq, size+len(plain)
+		}
+		if len(u.Records) == len(rows) && len(rows) < store.PageRows {
+			a.witnesses.sent(r.from.id(), lastPage{seq, tx.Head()})
+			a.witnesses.hear(r.from, *r.Ledger) // the page may be empty
 		}
 		return nil
 	})
-}
-
-// restore takes back what the database has lost. It is all signed or sealed, so the sender need not be trusted.
-func (a *authority) restore(ctx context.Context, from caller, r *protocol.Restore) (*protocol.Update, error) {
-	rows := make([]store.Row, len(r.Records))
-	for i, record := range r.Records {
-		plain, err := a.Keys.Open(recordLabel(record.ID), record.Sealed)
-		if err == nil {
-			err = json.Unmarshal(plain, &rows[i])
-		}
-		if err != nil {
-			return nil, protocol.Refuse(http.StatusBadRequest, "record %.80q: %v", record.ID, err)
-		}
-	}
-	var shown *policy.Signed
-	if r.Policy != nil {
-		var err error
-		if shown, err = policy.Open(r.Policy, a.Keys.Public()); err != nil {
-			return nil, protocol.Refuse(http.StatusBadRequest, "%v", err)
-		}
-	}
-	changed := false
-	err := a.Store.Update(ctx, func(tx *store.Tx) error {
-		before := tx.Head()
-		defer func() { changed = tx.Head() != before }()
-		for _, row := range rows {
-			if err := tx.Merge(row, a.Now()); err != nil {
-				return err
-			}
-		}
-		if e, _ := a.edition.load(); e == nil && tx.Head() != before { // so this start was no plain restart
-			if err := tx.SetRestored(true); err != nil {
-				return err
-			}
-		}
-		if shown == nil {
-			return tx.Block(nil) // the rows may have brought the certificates of bare fingerprints
-		}
-		return mergePolicy(tx, shown)
-	})
-	if err != nil {
-		return nil, err
-	}
-	if changed {
-		a.Log.Warn("A host has handed back changes that the database lacked", "from", from.addr)
-	}
-	// The host must not be sent a policy that lacks what it has just shown.
-	a.stepping.Lock()
-	defer a.stepping.Unlock()
-	return &protocol.Update{}, a.write(ctx)
-}
-
-// mergePolicy makes the database account for a policy that it does not remember signing.
-func mergePolicy(tx *store.Tx, p *policy.Signed) error {
-	if known, err := tx.KnowsPolicy(p.Header); err != nil || known {
-		return err
-	}
-	trust, err := tx.Trust()
-	if err != nil {
-		return err
-	}
-	// Hosts may have certificates of a CA that came after the backup. Until a ledger brings its key, it is only trusted.
-	for _, c := range p.Trusted {
-		ca := store.CA{Certificate: pki.EncodeCerts(c), Fingerprint: pki.Fingerprint(c), State: store.CAFormer}
-		if slices.Contains(p.Lineage, ca.Fingerprint) && !trust.Has(ca.Fingerprint) {
-			trust.CAs = append(trust.CAs, ca)
-		}
-	}
-	for i, ca := range trust.CAs {
-		if ca.State != store.CASigning && slices.Contains(p.Lineage, ca.Fingerprint) && !strings.Contains(p.CAs, ca.Certificate) {
-			trust.CAs[i].State = store.CARetired
-		}
-	}
-	if err := tx.PutTrust(trust); err != nil {
-		return err
-	}
-	if err := tx.Block(p.Blocklist); err != nil {
-		return err
-	}
-	if err := tx.MergeRules(&p.Rules); err != nil {
-		return err
-	}
-	return tx.NotePolicy(p.Header)
 }

@@ -90,12 +90,26 @@ func (k *Keyring) Entry(ca *pki.Signer, state store.CAState) store.CA {
 	return store.CA{Certificate: pki.EncodeCerts(ca.Cert), Fingerprint: fingerprint, State: state, SealedKey: k.Seal("ca "+fingerprint, ca.Key)}
 }
 
+// ErrKeyLost is the error for a CA that only the hosts' policies have told a restored database of.
+var ErrKeyLost = errors.New("the CA's key was lost in a restore: run 'laneway fleet rotate-ca'")
+
+// CheckFleet fails if a database is another fleet's.
+func (k *Keyring) CheckFleet(trust *store.Trust) error {
+	if trust.Key != k.Public() {
+		return errors.New("the database belongs to another fleet than this directory's ca.key does")
+	}
+	return nil
+}
+
 // Signer returns the CA that is signing.
 func (k *Keyring) Signer(trust *store.Trust) (*pki.Signer, error) {
-	if trust.Key != k.Public() {
-		return nil, errors.New("the database belongs to another fleet than this directory's ca.key does")
+	if err := k.CheckFleet(trust); err != nil {
+		return nil, err
 	}
 	ca := trust.In(store.CASigning)
+	if ca.KeyIsLost() {
+		return nil, ErrKeyLost
+	}
 	c, err := ca.Cert()
 	if err != nil {
 		return nil, err

@@ -84,11 +84,11 @@ func (l *Ledger) HandBack(ctx context.Context, send func([]protocol.Record) erro
 		if err != nil {
 			return err
 		}
-		if len(page) == 0 {
-			break
-		}
 		if err := send(page); err != nil {
 			return err
+		}
+		if protocol.IsLastPage(page) {
+			break
 		}
 		after = page[len(page)-1].ID
 	}

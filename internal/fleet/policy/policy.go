@@ -23,6 +23,8 @@ type Policy struct {
 	Lineage   []string `json:"lineage"`
 	Blocklist []string `json:"blocklist"` // sorted
 	Rules     Rules    `json:"rules"`
+
+	Revocations Revocations `json:"revocations,omitzero"`
 }
 
 // Blocks reports whether the blocklist has a certificate. A P-256 signature has a twin, and so two fingerprints.

@@ -95,8 +95,9 @@ func Sign(p Policy, serial uint64, key ed25519.PrivateKey) (*Signed, error) {
 	return Open(append(h.Append(nil), body...), h.Key)
 }
 
-// Says reports whether s is a signed copy of p.
+// Says reports whether s is a signed copy of p, but for its Revocations.
 func (s *Signed) Says(p Policy) bool {
+	p.Revocations = s.Revocations
 	body, err := json.Marshal(p)
 	return err == nil && sha256.Sum256(body) == s.Digest
 }

@@ -132,7 +132,10 @@ func IsFinal(err error) bool {
 }
 
 // IsForbidden reports whether the authority has refused the host or its token.
-func IsForbidden(err error) bool {
+func IsForbidden(err error) bool { return HasStatus(err, http.StatusForbidden) }
+
+// HasStatus reports whether err is a Refusal with an HTTP status.
+func HasStatus(err error, status int) bool {
 	refusal, ok := errors.AsType[*Refusal](err)
-	return ok && refusal.Status == http.StatusForbidden
+	return ok && refusal.Status == status
 }

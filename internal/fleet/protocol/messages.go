@@ -78,6 +78,11 @@ type Update struct {
 	WantLedger bool `json:"want_ledger,omitempty"`
 }
 
+// HasNews reports whether there is anything in it.
+func (u *Update) HasNews() bool {
+	return u.Policy != nil || u.Certificate != "" || u.Records != nil || u.WantPolicy || u.WantLedger
+}
+
 // Record is a row of the authority's database, which a lighthouse keeps for it and cannot read.
 type Record struct {
 	ID     string `json:"id"`
@@ -86,7 +91,19 @@ type Record struct {
 	Sealed []byte `json:"sealed"`
 }
 
-// Restore hands an authority back what it has lost.
+// IsLastPage reports whether a page has room for more, and so ends a ledger that is handed back.
+func IsLastPage(page []Record) bool {
+	size := 0
+	for _, r := range page {
+		size += len(r.Sealed)
+	}
+	return size < PageBytes
+}
+
+// StatusForeignLedger refuses a ledger of which no record opens.
+const StatusForeignLedger = http.StatusUnprocessableEntity
+
+// Restore hands an authority back what it may have lost: a policy, or else a page of a ledger.
 type Restore struct {
 	Policy  []byte   `json:"policy,omitempty"`
 	Records []Record `json:"records,omitempty"`

@@ -44,12 +44,6 @@ func (tx *Tx) Lighthouses() (all []*Host, err error) {
 	return slices.DeleteFunc(all, func(h *Host) bool { return h.ShutOut() }), nil
 }
 
-// HasWitness reports whether any of the Lighthouses keeps the ledger.
-func (tx *Tx) HasWitness() (bool, error) {
-	lighthouses, err := tx.Lighthouses()
-	return slices.ContainsFunc(lighthouses, func(h *Host) bool { return h.Witness }), err
-}
-
 // A certificate's name may hold bytes that PostgreSQL refuses in text.
 func nameKey(name string) []byte { return []byte(strings.ToLower(name)) }
 

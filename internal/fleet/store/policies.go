@@ -2,7 +2,7 @@ package store
 
 import (
 	"bytes"
-	"database/sql"
+	"time"
 
 	"laneway/internal/fleet/policy"
 )
@@ -41,27 +41,33 @@ func (tx *Tx) PutPolicy(p *policy.Signed) error {
 	return tx.addPolicy(int64(p.Serial), p.Digest[:], p.Bytes)
 }
 
-// NotePolicy records that the database accounts for all that a policy says.
-func (tx *Tx) NotePolicy(h policy.Header) error {
-	return tx.addPolicy(int64(h.Serial), h.Digest[:], nil)
+// MergePolicy makes the database account for a policy that it does not remember signing.
+func (tx *Tx) MergePolicy(p *policy.Signed, now time.Time) error {
+	if known, err := tx.KnowsPolicy(p.Header); err != nil || known {
+		return err
+	}
+	trust, err := tx.Trust()
+	if err != nil {
+		return err
+	}
+	trust.mergeCAs(trust.casOf(p))
+	if err := tx.PutTrust(trust); err != nil {
+		return err
+	}
+	if err := tx.mergeRevocations(&p.Policy, now); err != nil {
+		return err
+	}
+	if err := tx.MergeRules(&p.Rules); err != nil {
+		return err
+	}
+	return tx.addPolicy(int64(p.Serial), p.Digest[:], nil)
 }
 
-// KnowsPolicy reports whether PutPolicy or NotePolicy has been given a policy.
+// KnowsPolicy reports whether PutPolicy or MergePolicy has been given a policy.
 func (tx *Tx) KnowsPolicy(h policy.Header) (bool, error) {
 	return one[bool](tx, `SELECT true FROM policies WHERE serial = $1 AND digest = $2`, int64(h.Serial), h.Digest[:])
 }
 
 func (tx *Tx) addPolicy(serial int64, digest, signed []byte) error {
 	return tx.exec(`INSERT INTO policies VALUES ($1, $2, $3) ON CONFLICT DO NOTHING`, serial, digest, signed)
-}
-
-func (tx *Tx) copyPolicies(to *Tx) error {
-	return tx.each(func(rows *sql.Rows) error {
-		var serial int64
-		var digest, signed []byte
-		if err := rows.Scan(&serial, &digest, &signed); err != nil {
-			return err
-		}
-		return to.addPolicy(serial, digest, signed)
-	}, `SELECT serial, digest, signed FROM policies`)
 }

@@ -13,8 +13,6 @@ import (
 const (
 	// Heartbeat is how often a running authority writes its row.
 	Heartbeat = time.Second
-	// WitnessWait is how long the answer to a change waits for a connected lighthouse to store it.
-	WitnessWait = 2 * time.Second
 	// authoritySilence is how long after a heartbeat an authority still counts as running.
 	authoritySilence = 10 * time.Second
 )
@@ -24,6 +22,7 @@ type Authority struct {
 	ID        string            `json:"id"` // new for each run
 	Addresses []config.HostPort `json:"addresses"`
 	Seen      time.Time         `json:"seen"`
+	Beats     uint64            `json:"beats"` // how often it has written its row
 	Progress
 }
 
@@ -32,7 +31,7 @@ type Phase string
 
 // The phases of one run.
 const (
-	CatchingUp Phase = "catching up" // it signs nothing, as its database may be an old one
+	CatchingUp Phase = "catching up" // it grants nothing, as its database may be an old one
 	Signing    Phase = "signing"
 	Stopped    Phase = "stopped"
 )
@@ -41,29 +40,9 @@ const (
 type Progress struct {
 	Phase Phase `json:"phase"`
 	// Published is the Head of which the policy numbered Serial takes account.
-	Published int64     `json:"published"`
-	Serial    uint64    `json:"serial"`
-	Witnessed Witnessed `json:"witnessed"`
+	Published int64  `json:"published"`
+	Serial    uint64 `json:"serial"`
 }
-
-// Witnessed says how far lighthouses have stored the ledger.
-type Witnessed struct {
-	Head      int64 `json:"head"`
-	Connected bool  `json:"connected"` // one is at it
-}
-
-// With adds what lighthouses have told the authorities that are running.
-func (w Witnessed) With(authorities []*Authority) Witnessed {
-	for _, a := range authorities {
-		if a.Running(time.Now()) {
-			w = Witnessed{max(w.Head, a.Witnessed.Head), w.Connected || a.Witnessed.Connected}
-		}
-	}
-	return w
-}
-
-// Covers reports whether no lighthouse is worth waiting for, to store the changes up to head.
-func (w Witnessed) Covers(head int64) bool { return !w.Connected || w.Head >= head }
 
 // Running reports whether the authority has lately been at work.
 func (a *Authority) Running(now time.Time) bool {
@@ -72,7 +51,15 @@ func (a *Authority) Running(now time.Time) bool {
 
 // Authorities returns all that have run.
 func (tx *Tx) Authorities() ([]*Authority, error) {
-	return bodies[Authority](tx, `SELECT body FROM authorities ORDER BY id`)
+	skew, err := tx.clockSkew()
+	if err != nil {
+		return nil, err
+	}
+	all, err := bodies[Authority](tx, `SELECT body FROM authorities ORDER BY id`)
+	for _, a := range all {
+		a.Seen = a.Seen.Add(-skew)
+	}
+	return all, err
 }
 
 // Addresses returns those of some authorities, sorted and without repeats.
@@ -85,7 +72,12 @@ func Addresses(authorities []*Authority) (all []config.HostPort) {
 }
 
 // PutAuthority adds or replaces one.
-func (tx *Tx) PutAuthority(a *Authority) error {
+func (tx *Tx) PutAuthority(a Authority) error {
+	skew, err := tx.clockSkew()
+	if err != nil {
+		return err
+	}
+	a.Seen = a.Seen.Add(skew)
 	body, err := json.Marshal(a)
 	if err != nil {
 		return err
@@ -102,20 +94,25 @@ func (tx *Tx) DropAuthority(id string) error {
 type Report struct {
 	Host string `json:"host"`
 	// Online holds only while that Authority runs.
-	Online    bool               `json:"online"`
-	Authority string             `json:"authority"`
-	Seen      time.Time          `json:"seen"`
-	From      string             `json:"from"` // the far end of its connection
-	Version   string             `json:"version"`
-	Serial    uint64             `json:"serial"`
-	Stored    bool               `json:"stored"` // as in protocol.Sync
-	Issuer    string             `json:"issuer"` // of the certificate in use
-	Expires   time.Time          `json:"expires"`
-	Problems  []protocol.Problem `json:"problems,omitempty"`
+	Online      bool               `json:"online"`
+	Authority   string             `json:"authority"`
+	Seen        time.Time          `json:"seen"`
+	From        string             `json:"from"` // the far end of its connection
+	Version     string             `json:"version"`
+	Serial      uint64             `json:"serial"`
+	Stored      bool               `json:"stored"` // as in protocol.Sync
+	Issuer      string             `json:"issuer"` // of the certificate in use
+	Fingerprint string             `json:"fingerprint"`
+	Expires     time.Time          `json:"expires"`
+	Problems    []protocol.Problem `json:"problems,omitempty"`
 }
 
 // Reports returns the latest of each host that has made one, by the host's ID.
 func (tx *Tx) Reports(now time.Time) (map[string]*Report, error) {
+	return tx.reports(now, `SELECT body FROM reports`)
+}
+
+func (tx *Tx) reports(now time.Time, query string, args ...any) (map[string]*Report, error) {
 	authorities, err := tx.Authorities()
 	if err != nil {
 		return nil, err
@@ -124,7 +121,7 @@ func (tx *Tx) Reports(now time.Time) (map[string]*Report, error) {
 	for _, a := range authorities {
 		runs[a.ID] = a
 	}
-	all, err := bodies[Report](tx, `SELECT body FROM reports`)
+	all, err := bodies[Report](tx, query, args...)
 	reports := make(map[string]*Report, len(all))
 	for _, r := range all {
 		a := runs[r.Authority]
@@ -143,7 +140,12 @@ func (tx *Tx) PutReport(r *Report) error {
 	if err != nil {
 		return err
 	}
+	skew, err := tx.clockSkew()
+	if err != nil {
+		return err
+	}
 	return tx.exec(`INSERT INTO reports SELECT id, $2, $3 FROM hosts WHERE id = $1
-		ON CONFLICT (host) DO UPDATE SET seen_nanos = excluded.seen_nanos, body = excluded.body WHERE reports.seen_nanos <= excluded.seen_nanos`,
-		r.Host, r.Seen.UnixNano(), string(body))
+		ON CONFLICT (host) DO UPDATE SET seen_nanos = excluded.seen_nanos, body = excluded.body
+		WHERE reports.seen_nanos <= excluded.seen_nanos OR reports.body LIKE $4`, // its own earlier one, as no two readings of the skew agree
+		r.Host, r.Seen.Add(skew).UnixNano(), string(body), `%"authority":"`+r.Authority+`"%`)
 }

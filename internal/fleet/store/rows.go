@@ -1,10 +1,11 @@
 package store
 
 import (
-	"context"
 	"database/sql"
 	"encoding/json"
 	"fmt"
+	"slices"
+	"strconv"
 	"time"
 
 	"laneway/internal/fleet/policy"
@@ -41,17 +42,32 @@ func put[T any](tx *Tx, t table, id string, dropAt int64, value T) (changed bool
 	if err != nil {
 		return false, err
 	}
-	if old, err := one[string](tx, `SELECT body FROM `+string(t)+` WHERE id = $1`, id); err != nil || old == string(body) {
+	seq, err := one[int64](tx, `SELECT seq FROM `+string(t)+` WHERE id = $1 AND body = $2`, id, string(body))
+	if tx.latestPut = max(tx.latestPut, seq); err != nil || seq != 0 {
 		return false, err
 	}
 	if err := tx.advance(); err != nil {
 		return false, err
 	}
+	tx.latestPut = tx.head
 	return true, tx.exec(`INSERT INTO `+string(t)+` VALUES ($1, $2, $3, $4)
 		ON CONFLICT (id) DO UPDATE SET seq = excluded.seq, drop_at = excluded.drop_at, body = excluded.body`, id, tx.head, dropAt, string(body))
 }
 
-// RowsAfter returns the first few hundred of the rows that have changed since Head was seq, in the order of their changes.
+// HostSeq returns the number of the latest change to a host.
+func (tx *Tx) HostSeq(id string) (int64, error) {
+	return one[int64](tx, `SELECT seq FROM hosts WHERE id = $1`, id)
+}
+
+// HostsAfter returns the IDs of those that have changed since Head was seq.
+func (tx *Tx) HostsAfter(seq int64) ([]string, error) {
+	return column[string](tx, `SELECT id FROM hosts WHERE seq > $1`, seq)
+}
+
+// PageRows is the most that RowsAfter returns.
+const PageRows = 500
+
+// RowsAfter returns the first of the rows that have changed since Head was seq, in the order of their changes.
 func (tx *Tx) RowsAfter(seq int64) (changed []Row, err error) {
 	err = tx.each(func(rows *sql.Rows) error {
 		var r Row
@@ -61,8 +77,22 @@ func (tx *Tx) RowsAfter(seq int64) (changed []Row, err error) {
 	}, `SELECT 'hosts', id, seq, drop_at, body FROM hosts WHERE seq > $1
 		UNION ALL SELECT 'tokens', id, seq, drop_at, body FROM tokens WHERE seq > $1
 		UNION ALL SELECT 'settings', id, seq, drop_at, body FROM settings WHERE seq > $1
-		ORDER BY seq LIMIT 500`, seq)
+		ORDER BY seq LIMIT $2`, seq, PageRows)
 	return changed, err
+}
+
+// Unseen leaves out the rows that this database has itself written, which is all of a ledger after a plain restart.
+func (tx *Tx) Unseen(rows []Row) ([]Row, error) {
+	list := []byte("0")
+	for _, r := range rows {
+		list = strconv.AppendInt(append(list, ','), r.Seq, 10)
+	}
+	seen, err := column[int64](tx, `SELECT seq FROM (SELECT seq FROM changes UNION ALL SELECT seq FROM hosts) AS known
+		WHERE seq IN (`+string(list)+`) ORDER BY seq`)
+	return slices.DeleteFunc(rows, func(r Row) bool {
+		_, found := slices.BinarySearch(seen, r.Seq)
+		return found
+	}), err
 }
 
 // Merge adds what a row from another copy of the database knows. The order and the age of the rows
@@ -81,6 +111,10 @@ func (tx *Tx) Merge(r Row, now time.Time) error {
 		return decodeTo[*policy.Rules](r, tx.MergeRules)
 	case r.ID == blocklistID:
 		return decodeTo(r, tx.Block)
+	case r.ID == lapsesID:
+		return decodeTo(r, tx.noteLapses)
+	case r.ID == movedID:
+		return decodeTo(r, tx.mergeMove)
 	}
 	return nil
 }
@@ -116,14 +150,6 @@ func (tx *Tx) mergeToken(theirs *Token) error {
 	return tx.PutToken(theirs)
 }
 
-func (tx *Tx) mergeTrust(theirs *Trust) error {
-	ours, err := get[Trust](tx, settings, trustID)
-	if err != nil || ours != nil && !theirs.Changed.After(ours.Changed) {
-		return err
-	}
-	return tx.PutTrust(theirs)
-}
-
 // DropExpired forgets ephemeral hosts whose certificates have lapsed, and old tokens. It returns the number of hosts.
 func (tx *Tx) DropExpired(now time.Time) (int, error) {
 	dropped, err := column[string](tx, `DELETE FROM hosts WHERE drop_at > 0 AND drop_at <= $1 RETURNING id`, now.Unix())
@@ -134,36 +160,4 @@ func (tx *Tx) DropExpired(now time.Time) (int, error) {
 		return 0, err
 	}
 	return len(dropped), tx.exec(`DELETE FROM changes WHERE seq < (SELECT max(seq) FROM changes WHERE seq < $1)`, time.Now().Add(-changeMemory).UnixMicro())
-}
-
-// CopyTo merges all but the reports of hosts and authorities into another database.
-func (s *Store) CopyTo(ctx context.Context, other *Store) error {
-	return s.View(ctx, func(from *Tx) error {
-		return other.Update(ctx, func(to *Tx) error { return from.copyTo(to, time.Now()) })
-	})
-}
-
-func (tx *Tx) copyTo(to *Tx, now time.Time) error {
-	restored, err := tx.Restored()
-	if err == nil {
-		err = to.SetRestored(restored)
-	}
-	if err != nil {
-		return err
-	}
-	for seq := int64(0); ; {
-		rows, err := tx.RowsAfter(seq)
-		if err != nil {
-			return err
-		}
-		if len(rows) == 0 {
-			return tx.copyPolicies(to)
-		}
-		for _, r := range rows {
-			if err := to.Merge(r, now); err != nil {
-				return err
-			}
-			seq = r.Seq
-		}
-	}
 }

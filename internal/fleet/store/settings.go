@@ -20,6 +20,8 @@ const (
 	blocklistID = "blocklist"
 	importedID  = "imported"
 	restoredID  = "restored"
+	lapsesID    = "lapses"
+	movedID     = "moved"
 )
 
 // ErrEmpty says that no authority has yet set the database up.
@@ -82,7 +84,7 @@ func (t *Trust) HasLeft(c cert.Certificate) bool {
 // Issuer returns the CA of the fleet's own that has signed a host's certificate, and that CA's certificate.
 // It judges neither expiry nor the blocklist.
 func (t *Trust) Issuer(c cert.Certificate) (*CA, cert.Certificate, error) {
-	i := slices.IndexFunc(t.CAs, func(ca CA) bool { return ca.Fingerprint == c.Issuer() && ca.State != CAForeign })
+	i := slices.IndexFunc(t.CAs, func(ca CA) bool { return ca.Fingerprint == c.Issuer() && ca.State != CAForeign && ca.Certificate != "" })
 	if i < 0 || c.IsCA() || len(c.Networks()) == 0 {
 		return nil, nil, fmt.Errorf("%q is not a host's certificate from this fleet's CA", c.Name())
 	}

@@ -14,21 +14,24 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
 	"golang.org/x/sync/semaphore"
 )
 
 const (
-	format     = 1
 	maxReaders = 8
-	// connectTime is for a URL with no connect_timeout, with which pgx would wait for ever.
-	connectTime = 10 * time.Second
+	// connectTime is for each host of a URL with no connect_timeout. It leaves a caller the time to get past silent ones.
+	connectTime = 3 * time.Second
 	// statementTime bounds the wait for each answer, and so not a transaction that imports a large directory.
 	statementTime = 20 * time.Second
 )
 
 //go:embed schema.sql
 var schema string
+
+//go:embed rounds.sql
+var roundsSchema string
 
 // Store is an open database. It is safe for concurrent use.
 type Store struct {
@@ -41,19 +44,36 @@ type Store struct {
 }
 
 // dialect holds the statements in which the two databases differ.
-type dialect struct{ lockSchema, countHeads, lockHead string }
+type dialect struct {
+	lockSchema, countHeads, readAddr string
+	// readHead also names the server's run and its copy of the table, either of which differs once the database has been replaced.
+	readHead, forUpdate string
+	// readClock is empty if the database has this machine's.
+	readClock string
+	engine    Engine
+}
 
 var (
 	sqlite = dialect{ // whose writers lock the whole file as they begin
 		lockSchema: `SELECT 1`,
 		countHeads: `SELECT count(*) FROM sqlite_schema WHERE name = 'head'`,
-		lockHead:   `SELECT seq FROM head`,
+		readHead:   `SELECT seq, '' FROM head`,
+		readAddr:   `SELECT ''`,
+		engine:     InSQLite,
 	}
 	postgres = dialect{
 		lockSchema: `SELECT pg_advisory_xact_lock(hashtext('laneway fleet'))`,
 		countHeads: `SELECT count(*) FROM pg_tables WHERE tablename = 'head' AND schemaname = current_schema()`,
-		lockHead:   `SELECT seq FROM head FOR UPDATE`,
+		readHead:   `SELECT seq, extract(epoch FROM pg_postmaster_start_time()) || ' ' || tableoid FROM head`,
+		forUpdate:  ` FOR UPDATE`,
+		readClock:  `SELECT clock_timestamp()`,
+		readAddr:   `SELECT coalesce(host(inet_server_addr()), '')`,
+		engine:     InPostgres,
 	}
+
+	reading = &sql.TxOptions{ReadOnly: true, Isolation: sql.LevelRepeatableRead}
+	// A writer must see what the one before it wrote while it waited, whatever the server's default is.
+	writing = &sql.TxOptions{Isolation: sql.LevelReadCommitted}
 )
 
 // IsPostgres reports whether a location is a PostgreSQL URL.
@@ -88,27 +108,41 @@ func openPostgres(url string) (*sql.DB, error) {
 	}
 	// An authority that freezes or is cut off in a transaction must not keep the others from writing.
 	cfg.RuntimeParams["idle_in_transaction_session_timeout"] = "5s"
+	cfg.RuntimeParams["tcp_user_timeout"] = "5s"
 	cfg.ConnectTimeout = cmp.Or(cfg.ConnectTimeout, connectTime)
-	return stdlib.OpenDB(*cfg), nil
+	if cfg.ValidateConnect == nil { // with which pgx would settle for a standby
+		cfg.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	}
+	return stdlib.OpenDB(*cfg, stdlib.OptionAfterConnect(func(ctx context.Context, conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, `SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'`)
+		return err
+	})), nil
 }
 
+// migrate brings the database to the latest format. It waits for no writer if there is nothing to do.
 func (s *Store) migrate(ctx context.Context) error {
-	return s.transact(ctx, nil, func(tx *Tx) error {
+	steps := []string{schema + `INSERT INTO head VALUES (1, 0);`, roundsSchema}
+	var format int
+	readFormat := func(tx *Tx) (err error) {
+		if heads, err := one[int](tx, s.countHeads); err != nil || heads == 0 {
+			return err
+		}
+		if format, err = one[int](tx, `SELECT format FROM head`); err == nil && (format < 1 || format > len(steps)) {
+			err = fmt.Errorf("the database has format %d, and this version of Laneway reads 1 to %d", format, len(steps))
+		}
+		return err
+	}
+	if err := s.transact(ctx, reading, readFormat); err != nil || format == len(steps) {
+		return err
+	}
+	return s.transact(ctx, writing, func(tx *Tx) error {
 		if err := tx.exec(s.lockSchema); err != nil {
 			return err
 		}
-		heads, err := one[int](tx, s.countHeads)
-		if err != nil {
+		if err := readFormat(tx); err != nil {
 			return err
 		}
-		if heads == 0 {
-			return tx.exec(schema + fmt.Sprintf(`INSERT INTO head VALUES (%d, 0)`, format))
-		}
-		found, err := one[int](tx, `SELECT format FROM head`)
-		if err == nil && found != format {
-			err = fmt.Errorf("the database has format %d, and this version of Laneway reads %d", found, format)
-		}
-		return err
+		return tx.exec(strings.Join(steps[format:], "") + fmt.Sprintf(`UPDATE head SET format = %d`, len(steps)))
 	})
 }
 
@@ -117,20 +151,28 @@ func (s *Store) Close() error { return s.db.Close() }
 
 // Update runs f alone among all writers. If it returns nil, what f wrote is on disk.
 func (s *Store) Update(ctx context.Context, f func(*Tx) error) error {
+	return s.update(ctx, unlessMoved(f))
+}
+
+func (s *Store) update(ctx context.Context, f func(*Tx) error) error {
 	if err := s.writer.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.writer.Release(1)
-	return s.transact(ctx, nil, withHead(s.lockHead, f))
+	return s.transact(ctx, writing, withHead(s.readHead+s.forUpdate, f))
 }
 
 // View runs f on one consistent state of the database, and waits for no writer.
 func (s *Store) View(ctx context.Context, f func(*Tx) error) error {
+	return s.view(ctx, unlessMoved(f))
+}
+
+func (s *Store) view(ctx context.Context, f func(*Tx) error) error {
 	if err := s.readers.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.readers.Release(1)
-	return s.transact(ctx, &sql.TxOptions{ReadOnly: true, Isolation: sql.LevelRepeatableRead}, withHead(`SELECT seq FROM head`, f))
+	return s.transact(ctx, reading, withHead(s.readHead, f))
 }
 
 // Read is View for a function that returns a value.
@@ -143,8 +185,8 @@ func Read[T any](ctx context.Context, s *Store, f func(*Tx) (T, error)) (value T
 }
 
 func withHead(query string, f func(*Tx) error) func(*Tx) error {
-	return func(tx *Tx) (err error) {
-		if tx.head, err = one[int64](tx, query); err != nil {
+	return func(tx *Tx) error {
+		if err := tx.each(func(rows *sql.Rows) error { return rows.Scan(&tx.head, &tx.server) }, query); err != nil {
 			return err
 		}
 		return f(tx)
@@ -154,10 +196,13 @@ func withHead(query string, f func(*Tx) error) func(*Tx) error {
 func (s *Store) transact(ctx context.Context, options *sql.TxOptions, f func(*Tx) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silence := time.AfterFunc(statementTime, cancel)
+	silence, committing := time.AfterFunc(statementTime, cancel), false
 	defer func() {
 		if !silence.Stop() && err != nil {
 			err = failed(fmt.Errorf("no answer in %v", statementTime))
+		}
+		if committing && err != nil {
+			err = fmt.Errorf("%w, and the change may or may not have been made", err)
 		}
 	}()
 	tx, err := s.db.BeginTx(ctx, options)
@@ -165,9 +210,10 @@ func (s *Store) transact(ctx context.Context, options *sql.TxOptions, f func(*Tx
 		return failed(err)
 	}
 	defer tx.Rollback() //nolint:errcheck // it does nothing after a commit
-	if err := f(&Tx{ctx: ctx, sql: tx, silence: silence}); err != nil {
+	if err := f(&Tx{ctx: ctx, sql: tx, silence: silence, dialect: &s.dialect}); err != nil {
 		return err
 	}
+	committing = !options.ReadOnly
 	return failed(tx.Commit())
 }
 

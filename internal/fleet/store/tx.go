@@ -4,14 +4,19 @@ import (
 	"context"
 	"database/sql"
 	"encoding/json"
+	"math/rand/v2"
 	"time"
 )
 
 // Tx is a transaction. It is valid until the function that was given it returns.
 type Tx struct {
-	ctx  context.Context
-	sql  *sql.Tx
-	head int64
+	ctx       context.Context
+	sql       *sql.Tx
+	head      int64
+	latestPut int64
+	*dialect
+	server string         // see dialect.readHead
+	skew   *time.Duration // see clockSkew
 	// silence ends the transaction, unless another statement begins in time.
 	silence *time.Timer
 }
@@ -19,9 +24,17 @@ type Tx struct {
 // Head is the number of the latest change to a host, a token or a setting.
 func (tx *Tx) Head() int64 { return tx.head }
 
+// LatestPut is the number of the latest change to any row that this transaction has put, even if it found the row as it was.
+func (tx *Tx) LatestPut() int64 { return tx.latestPut }
+
 // advance numbers a change. The numbers follow the clock, so that a restored database does not give one out again.
+// While the clock is behind them, a random step sees to that.
 func (tx *Tx) advance() error {
-	tx.head = max(tx.head+1, time.Now().UnixMicro())
+	if now := time.Now().UnixMicro(); now > tx.head {
+		tx.head = now
+	} else {
+		tx.head += 1 + rand.Int64N(10_000)
+	}
 	if err := tx.exec(`UPDATE head SET seq = $1`, tx.head); err != nil {
 		return err
 	}
@@ -34,6 +47,21 @@ func (tx *Tx) Includes(seq int64) (bool, error) {
 		return true, nil
 	}
 	return one[bool](tx, `SELECT true FROM changes WHERE seq = $1`, seq)
+}
+
+// clockSkew returns how far the database's clock is ahead of this machine's. Machines compare times by that one.
+func (tx *Tx) clockSkew() (time.Duration, error) {
+	if tx.readClock == "" {
+		return 0, nil
+	}
+	if tx.skew == nil {
+		now, err := one[time.Time](tx, tx.readClock)
+		if err != nil {
+			return 0, err
+		}
+		tx.skew = new(time.Until(now))
+	}
+	return *tx.skew, nil
 }
 
 func (tx *Tx) exec(query string, args ...any) error {

@@ -1,0 +1,176 @@
+package store
+
+import (
+	"cmp"
+	"encoding/json"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+)
+
+// Answer is what a lighthouse had to hand back.
+type Answer string
+
+// Only a whole ledger shows that the database has lost nothing.
+const (
+	Whole   Answer = "whole"
+	Damaged Answer = "damaged"
+	Empty   Answer = "empty"
+)
+
+// Ledger is what the authorities know of a lighthouse's copy of the rows.
+type Ledger struct {
+	Host string `json:"host"`
+	// Round is the last in which it gave an Answer.
+	Round  string `json:"round"`
+	Answer Answer `json:"answer"`
+	// Stored is the Head up to which it has stored every change, and Since the one at which its host became a Witness.
+	Stored int64 `json:"stored"`
+	Since  int64 `json:"since"`
+	// BesideDatabase says that it is on the database's machine, and may be lost with that.
+	BesideDatabase bool `json:"beside_database"`
+	// Waived says that the operator has gone on without it.
+	Waived bool `json:"waived"`
+}
+
+// Ledger returns what is known of a host's, which may be nothing.
+func (tx *Tx) Ledger(host string) (Ledger, error) {
+	l, err := first(bodies[Ledger](tx, `SELECT body FROM ledgers WHERE host = $1`, host))
+	return *cmp.Or(l, &Ledger{Host: host}), err
+}
+
+// PutLedger replaces that, unless the host is not on record.
+func (tx *Tx) PutLedger(l Ledger) error {
+	if old, err := tx.Ledger(l.Host); err != nil || old == l {
+		return err
+	}
+	body, err := json.Marshal(l)
+	if err != nil {
+		return err
+	}
+	if err := tx.Nudge(); err != nil {
+		return err
+	}
+	return tx.exec(`INSERT INTO ledgers SELECT id, $2 FROM hosts WHERE id = $1 ON CONFLICT (host) DO UPDATE SET body = excluded.body`, l.Host, string(body))
+}
+
+// Keeper is a lighthouse with its ledger.
+type Keeper struct {
+	Ledger
+	host *Host
+}
+
+func (k Keeper) keeps() bool  { return k.host.Witness && !k.Waived }
+func (k Keeper) name() string { return k.host.Current.Name }
+
+func (tx *Tx) lighthouseLedgers() (all Keepers, err error) {
+	lighthouses, err := tx.Lighthouses()
+	for _, h := range lighthouses {
+		l, err := tx.Ledger(h.ID)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, Keeper{l, h})
+	}
+	return all, err
+}
+
+// Keepers are the lighthouses that keep the ledger, in the order in which they began.
+type Keepers []Keeper
+
+// Keepers returns them.
+func (tx *Tx) Keepers() (Keepers, error) {
+	all, err := tx.lighthouseLedgers()
+	slices.SortStableFunc(all, func(a, b Keeper) int { return cmp.Compare(a.Since, b.Since) })
+	return slices.DeleteFunc(all, func(k Keeper) bool { return !k.keeps() }), err
+}
+
+// counts reports whether a keeper's copy is the best that the fleet can have.
+func (all Keepers) counts(k Keeper) bool {
+	return !k.BesideDatabase || !slices.ContainsFunc(all, func(k Keeper) bool { return !k.BesideDatabase })
+}
+
+// Confirmed returns the Head up to which a restore would lose no change. With no keeper there is nothing to wait for.
+//
+// An old database waits only for the keepers that it knows of, and for those that their ledgers tell of.
+// So a later one counts once an earlier one has stored its beginning.
+func (all Keepers) Confirmed() (head int64) {
+	if len(all) == 0 {
+		return math.MaxInt64
+	}
+	told := all[0].Since
+	for _, k := range all {
+		if k.Since > told {
+			break
+		}
+		if told = max(told, k.Stored); all.counts(k) {
+			head = max(head, k.Stored)
+		}
+	}
+	return head
+}
+
+// Lacking names those that have not stored the changes up to head.
+func (all Keepers) Lacking(head int64) (names []string) {
+	for _, k := range all {
+		if k.Stored < head {
+			names = append(names, k.name())
+		}
+	}
+	return names
+}
+
+// AbsentKeepers names those whose copy would count, if none of them is connected to an authority.
+func (tx *Tx) AbsentKeepers() (names []string, err error) {
+	all, err := tx.Keepers()
+	for _, k := range all {
+		if !all.counts(k) {
+			continue
+		}
+		if online, err := tx.online(k.Host); err != nil || online {
+			return nil, err
+		}
+		names = append(names, k.name())
+	}
+	return names, err
+}
+
+func (tx *Tx) online(host string) (bool, error) {
+	reports, err := tx.reports(time.Now(), `SELECT body FROM reports WHERE host = $1`, host)
+	return reports[host] != nil && reports[host].Online, err
+}
+
+// WaivingReplaced runs f, and gives up each absent keeper for whose address f records a new key.
+// That machine is being reinstalled, and could never store the change that lets it start.
+func (tx *Tx) WaivingReplaced(f func(*Tx) error) error {
+	keepers, err := tx.Keepers()
+	if err != nil {
+		return err
+	}
+	before := make([][]*Host, len(keepers))
+	for i, k := range keepers {
+		if before[i], err = tx.HostsAt(k.host.Current.Addrs[0]); err != nil {
+			return err
+		}
+	}
+	if err := f(tx); err != nil {
+		return err
+	}
+	for i, k := range keepers {
+		after, hostsErr := tx.HostsAt(k.host.Current.Addrs[0])
+		online, err := tx.online(k.Host)
+		k.Waived = len(after) > len(before[i]) && !online
+		if err := cmp.Or(hostsErr, err, tx.PutLedger(k.Ledger)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ServerAddr returns that of the database's machine, or the zero Addr if it is reached through no network.
+func (tx *Tx) ServerAddr() (netip.Addr, error) {
+	text, err := one[string](tx, tx.readAddr)
+	addr, _ := netip.ParseAddr(text)
+	return addr.Unmap(), err
+}

@@ -1,0 +1,173 @@
+package store
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Round is one catching up of the database with the lighthouses' ledgers. One begins whenever
+// the database may have gone back, and nothing is granted until it is over.
+type Round struct {
+	ID     string `json:"id"`
+	Server string `json:"server"` // the run of PostgreSQL under which it began
+	Over   bool   `json:"over"`
+}
+
+// Round returns the latest. That is the zero Round if another server has taken over since it began.
+func (tx *Tx) Round() (Round, error) {
+	r, err := first(bodies[Round](tx, `SELECT body FROM rounds`))
+	if r == nil || r.Server != tx.server {
+		return Round{}, err
+	}
+	return *r, err
+}
+
+// BeginRound puts a new round in the place of the latest.
+func (tx *Tx) BeginRound() (Round, error) {
+	r := Round{ID: rand.Text(), Server: tx.server}
+	return r, tx.putRound(r)
+}
+
+// EndRound declares the database the newest. A lighthouse that has not answered is taken for gone, until it returns.
+func (tx *Tx) EndRound(r Round) error {
+	keepers, err := tx.Keepers()
+	if err != nil {
+		return err
+	}
+	for _, k := range keepers {
+		k.Waived = k.Round != r.ID
+		if err := tx.PutLedger(k.Ledger); err != nil {
+			return err
+		}
+	}
+	if err := tx.SetRestored(false); err != nil {
+		return err
+	}
+	r.Over = true
+	return tx.putRound(r)
+}
+
+// Suspect is for a database that a ledger has shown to be old. It waits for every lighthouse, also those that it had given up.
+func (tx *Tx) Suspect() error {
+	lighthouses, err := tx.lighthouseLedgers()
+	if err != nil {
+		return err
+	}
+	for _, k := range lighthouses {
+		k.Waived = false
+		if err := tx.PutLedger(k.Ledger); err != nil {
+			return err
+		}
+	}
+	return tx.SetRestored(true)
+}
+
+func (tx *Tx) putRound(r Round) error {
+	body, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return tx.exec(`UPDATE rounds SET nudges = nudges + 1, body = $1`, string(body))
+}
+
+// Nudge has each running authority write its row at once.
+func (tx *Tx) Nudge() error { return tx.exec(`UPDATE rounds SET nudges = nudges + 1`) }
+
+// Nudges counts those, and the changes to the round and to the ledgers.
+func (tx *Tx) Nudges() (int64, error) { return one[int64](tx, `SELECT nudges FROM rounds`) }
+
+// Answers says how far a round has got.
+type Answers struct {
+	// Silent and Emptied name the lighthouses that may have had the only copy of a confirmed change.
+	Silent, Emptied []string
+	// Vouched says that a whole ledger has been merged, or that none has ever been kept.
+	Vouched bool
+}
+
+// Complete reports whether the round can end.
+func (a Answers) Complete() bool { return a.Vouched && len(a.Silent)+len(a.Emptied) == 0 }
+
+// Advice says for whom the round waits, and how to go on without.
+func (a Answers) Advice() string {
+	const waive = "run 'laneway fleet serve' once with --trust-database"
+	switch {
+	case len(a.Silent) > 0:
+		return fmt.Sprintf("let %s reach the authority, or for a lighthouse that is gone for good, %s", strings.Join(a.Silent, " and "), waive)
+	case len(a.Emptied) > 0:
+		return fmt.Sprintf("the ledger of %s is lost or damaged, so to go on without it, %s", strings.Join(a.Emptied, " and "), waive)
+	case !a.Vouched:
+		return "let a lighthouse that still has its state directory reach the authority, or if there is none, " + waive
+	}
+	return "try again"
+}
+
+// Answers returns those of a round.
+func (tx *Tx) Answers(r Round) (a Answers, err error) {
+	restored, err := tx.Restored()
+	if err != nil {
+		return a, err
+	}
+	lighthouses, err := tx.lighthouseLedgers()
+	if err != nil {
+		return a, err
+	}
+	whole := func(k Keeper) bool { return k.Round == r.ID && k.Answer == Whole }
+	wholeElsewhere := slices.ContainsFunc(lighthouses, func(k Keeper) bool { return whole(k) && !k.BesideDatabase })
+	a.Vouched = slices.ContainsFunc(lighthouses, whole) || !restored && !slices.ContainsFunc(lighthouses, Keeper.keeps)
+	for _, k := range lighthouses {
+		switch {
+		case k.Round != r.ID:
+			// One that had only joined may have begun its ledger after the copy was made.
+			if k.keeps() || restored && !k.Waived && k.host.Membership != nil {
+				a.Silent = append(a.Silent, k.name())
+			}
+		case k.Answer == Whole || !k.keeps():
+		case !a.Vouched || restored && (!k.BesideDatabase || !wholeElsewhere):
+			a.Emptied = append(a.Emptied, k.name())
+		}
+	}
+	if !restored {
+		return a, nil
+	}
+	unknown, err := tx.unknownLighthouses()
+	a.Silent = append(a.Silent, unknown...)
+	return a, err
+}
+
+// unknownLighthouses returns the addresses of those whose present certificates an old database lacks.
+// A policy that was handed back has added them to the rules, or blocked what they had before a change of groups.
+func (tx *Tx) unknownLighthouses() (unknown []string, err error) {
+	rules, err := tx.Rules()
+	if err != nil {
+		return nil, err
+	}
+	for _, l := range rules.Lighthouses {
+		at, err := tx.HostsAt(l.Addr)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(at, func(h *Host) bool { return h.Revoked || !h.ShutOut() }) {
+			unknown = append(unknown, l.Addr.String())
+		}
+	}
+	return unknown, nil
+}
+
+// NoteRevoking remembers the names or addresses of a revocation, since a ledger may yet bring more of their keys.
+func (tx *Tx) NoteRevoking(hosts []string) error {
+	for _, host := range hosts {
+		if err := tx.exec(`INSERT INTO revoking VALUES ($1) ON CONFLICT DO NOTHING`, []byte(host)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Revoking returns them.
+func (tx *Tx) Revoking() ([]string, error) { return column[string](tx, `SELECT host FROM revoking`) }
+
+// ForgetRevoking is for when they have been applied to a database that has caught up.
+func (tx *Tx) ForgetRevoking() error { return tx.exec(`DELETE FROM revoking`) }

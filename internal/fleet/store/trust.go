@@ -1,0 +1,102 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/fleet/policy"
+	"laneway/internal/pki"
+)
+
+// lifeOfCA has the states of a CA of the fleet's own, in their order.
+var lifeOfCA = []CAState{CANext, CASigning, CAFormer, CARetired}
+
+// mergeTrust takes the other CAs from the later of two copies. The fleet's own never go back to an earlier state.
+func (tx *Tx) mergeTrust(theirs *Trust) error {
+	ours, err := get[Trust](tx, settings, trustID)
+	switch {
+	case err != nil:
+		return err
+	case ours == nil:
+		return tx.PutTrust(theirs)
+	case theirs.Changed.After(ours.Changed):
+		ours, theirs = theirs, ours
+	}
+	ours.mergeCAs(theirs.CAs)
+	return tx.PutTrust(ours)
+}
+
+// casOf returns what a policy tells of the fleet's own CAs, which is neither their keys nor which one signs.
+func (t *Trust) casOf(p *policy.Signed) (cas []CA) {
+	signing := slices.Index(p.Lineage, t.In(CASigning).Fingerprint)
+	for i, fingerprint := range p.Lineage {
+		trusted := slices.IndexFunc(p.Trusted, func(c cert.Certificate) bool { return pki.Fingerprint(c) == fingerprint })
+		switch {
+		case trusted < 0:
+			cas = append(cas, CA{Fingerprint: fingerprint, State: CARetired})
+		case signing < 0: // the policy is older than that CA, so what it trusts may have been retired since
+		case i < signing:
+			cas = append(cas, CA{Certificate: pki.EncodeCerts(p.Trusted[trusted]), Fingerprint: fingerprint, State: CAFormer})
+		case i > signing:
+			cas = append(cas, CA{Certificate: pki.EncodeCerts(p.Trusted[trusted]), Fingerprint: fingerprint, State: CANext})
+		}
+	}
+	return cas
+}
+
+func (t *Trust) mergeCAs(cas []CA) {
+	for _, theirs := range cas {
+		switch i := slices.IndexFunc(t.CAs, func(ca CA) bool { return ca.Fingerprint == theirs.Fingerprint }); {
+		case theirs.State == CAForeign:
+		case i >= 0:
+			t.CAs[i].merge(theirs)
+		default:
+			t.CAs = append(t.CAs, theirs)
+			slices.SortStableFunc(t.CAs, func(a, b CA) int { return a.begins().Compare(b.begins()) })
+		}
+	}
+	t.chooseSigning()
+}
+
+func (ca *CA) merge(other CA) {
+	ca.Certificate = cmp.Or(ca.Certificate, other.Certificate)
+	if slices.Index(lifeOfCA, other.State) > slices.Index(lifeOfCA, ca.State) {
+		ca.State = other.State
+	}
+	if ca.State == CARetired {
+		ca.SealedKey = nil
+	} else if ca.KeyIsLost() {
+		ca.SealedKey = other.SealedKey
+	}
+}
+
+// begins is the zero time for a retired CA that is known only by its fingerprint.
+func (ca *CA) begins() time.Time {
+	c, err := ca.Cert()
+	if err != nil {
+		return time.Time{}
+	}
+	return c.NotBefore()
+}
+
+// KeyIsLost is true of a CA that only a host's policy has told of.
+func (ca *CA) KeyIsLost() bool { return len(ca.SealedKey) == 0 }
+
+// chooseSigning leaves exactly one CA signing: the newest that did, or else the newest of the best that are left.
+func (t *Trust) chooseSigning() {
+	for _, state := range []CAState{CASigning, CANext, CAFormer, CARetired} {
+		for i, ca := range slices.Backward(t.CAs) {
+			if ca.State != state {
+				continue
+			}
+			for other := t.In(CASigning); other != nil; other = t.In(CASigning) {
+				other.State = CAFormer
+			}
+			t.CAs[i].State = CASigning
+			return
+		}
+	}
+}
