@@ -129,7 +129,7 @@ func newRoot(version string) *cobra.Command {
 	}
 	group("look", "Look at a running daemon:", newStatus(), newTop(), newFlows(), newPing(), newDoctor(), newProfile())
 	group("change", "Change a running daemon:", newReload(), newUpgrade(), newClose(), newCtl())
-	group("setup", "Set up a host:", certcmd.Init(fleetcmd.CheckNewHosts), fleetcmd.Join(), fleetcmd.Fleet(), certcmd.Cert())
+	group("setup", "Set up a host:", certcmd.Init(fleetcmd.OpenToSign), fleetcmd.Join(), fleetcmd.Fleet(), certcmd.Cert(fleetcmd.OpenToSign))
 	root.AddCommand(newMan(version), newRestoreDevice())
 	return root
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net/netip"
 	"regexp"
 	"slices"
 	"time"
@@ -50,13 +49,12 @@ func (s *Signer) Sign(t cert.TBSCertificate, now time.Time, lifetime time.Durati
 	if err := CheckValidity(s.Cert, now); err != nil {
 		return nil, fmt.Errorf("the CA %w", err)
 	}
-	isIPv6 := func(p netip.Prefix) bool { return p.Addr().Is6() }
 	switch {
 	case lifetime < 0:
 		return nil, errors.New("--duration must be positive")
 	case t.NotAfter.After(s.Cert.NotAfter()):
 		return nil, fmt.Errorf("--duration: the CA expires sooner, at %s", s.Cert.NotAfter().UTC().Format(time.RFC3339))
-	case t.Version == cert.Version1 && (len(t.Networks) != 1 || slices.ContainsFunc(slices.Concat(t.Networks, t.UnsafeNetworks), isIPv6)):
+	case t.Version == cert.Version1 && (len(t.Networks) != 1 || slices.ContainsFunc(slices.Concat(t.Networks, t.UnsafeNetworks), IsIPv6)):
 		return nil, errors.New("a version 1 certificate takes exactly one address, and IPv4 only")
 	}
 	c, err := t.Sign(s.Cert, t.Curve, s.Key)

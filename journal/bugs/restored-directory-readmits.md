@@ -33,3 +33,9 @@ Refusing whenever no host confirms was rejected too: hosts that are all behind c
 A test of the scripts, `TestInitInARestoredDirectoryGivesNoAddressTwice` and a test of the scripts.
 
 The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestARestoredAuthorityCatchesUpBeforeItSigns` holds the lesson.
+
+## In a fleet
+
+`init` in a disk's snapshot still gave an address twice, as it only read a database that had gone back too. It now waits until the authority has caught up with the lighthouses,
+passes over the addresses that they hand back, and [records its hosts](init-and-join-share-a-name.md) before it writes their files. `TestInitInASnapshotGivesNoAddressTwice` shows it.
+A network with no authority has no second copy to ask, so there the limit stays.

@@ -2,12 +2,16 @@ package certcmd
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/netip"
 	"slices"
 
+	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
 
+	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
 )
 
@@ -16,6 +20,11 @@ type addressBook struct {
 	network netip.Prefix
 	last    netip.Addr
 	hosts   []member
+
+	// The rest is what the fleet's database has, and the directory may lack.
+	fleet    map[string]*store.Host
+	taken    map[netip.Addr]bool
+	reserved map[string]netip.Addr // by a run that failed
 }
 
 // member is a host of the network. It has no certificate yet if this run adds it.
@@ -78,15 +87,60 @@ func overlayOf(hosts []netip.Prefix) netip.Prefix {
 	}).Masked()
 }
 
+// addFleet reads the fleet's hosts. If any of names is new, it waits until the database is known to be the newest.
+func (b *addressBook) addFleet(ctx context.Context, fleet *admin.Admin, names []string) error {
+	if slices.ContainsFunc(names, func(name string) bool { return b.index(name) < 0 }) {
+		if err := fleet.AwaitSigning(ctx); err != nil {
+			return err
+		}
+	}
+	hosts, err := fleet.Hosts(ctx)
+	b.fleet, b.taken, b.reserved = hosts, map[netip.Addr]bool{}, map[string]netip.Addr{}
+	for _, h := range hosts {
+		for _, c := range h.Issued {
+			for _, addr := range c.Addrs {
+				b.taken[addr] = true
+			}
+		}
+		if h.Source == store.Reserved && !h.ShutOut() {
+			b.reserved[h.Current.Name] = h.Current.Addrs[0]
+		}
+	}
+	return err
+}
+
+func (b *addressBook) index(name string) int {
+	return slices.IndexFunc(b.hosts, func(h member) bool { return h.name == name })
+}
+
+func (b *addressBook) isRevoked(c cert.Certificate) bool {
+	h := b.fleet[store.HostID(c.PublicKey())]
+	return h != nil && h.ShutOut()
+}
+
 // enrol returns the host of that name, giving it the next address if it is new.
-func (b *addressBook) enrol(name string) (member, error) {
-	if i := slices.IndexFunc(b.hosts, func(h member) bool { return h.name == name }); i >= 0 {
+func (b *addressBook) enrol(name string) (host member, err error) {
+	if i := b.index(name); i >= 0 {
 		return b.hosts[i], nil
 	}
-	b.last = b.last.Next()
-	if !b.network.Contains(b.last.Next()) { // the last address is the broadcast address
-		return member{}, fmt.Errorf("network %s has no address left", b.network)
+	addr, ok := b.reserved[name]
+	if !ok {
+		if addr, err = b.next(); err != nil {
+			return host, err
+		}
 	}
-	b.hosts = append(b.hosts, member{name: name, network: netip.PrefixFrom(b.last, b.network.Bits())})
-	return b.hosts[len(b.hosts)-1], nil
+	host = member{name: name, network: netip.PrefixFrom(addr, b.network.Bits())}
+	b.hosts = append(b.hosts, host)
+	return host, nil
+}
+
+func (b *addressBook) next() (netip.Addr, error) {
+	var skipped string
+	for b.last = b.last.Next(); b.taken[b.last]; b.last = b.last.Next() {
+		skipped = fmt.Sprintf(": a host of the fleet has the address %s", b.last)
+	}
+	if !b.network.Contains(b.last.Next()) { // the last address is the broadcast address
+		return netip.Addr{}, fmt.Errorf("network %s has no address left%s", b.network, skipped)
+	}
+	return b.last, nil
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Cert returns the cert command with its subcommands.
-func Cert() *cobra.Command {
+func Cert(open OpenFleet) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cert",
 		Short: "Create, sign and inspect certificates",
@@ -22,7 +22,7 @@ A path of "-" means standard input or output. No command but renew changes a fil
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(caCommand(), signCommand(), renewCommand(), keygenCommand(), printCommand(), verifyCommand())
+	cmd.AddCommand(caCommand(), signCommand(open), renewCommand(open), keygenCommand(), printCommand(), verifyCommand())
 	return cmd
 }
 

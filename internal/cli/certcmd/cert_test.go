@@ -42,6 +42,8 @@ func ours(newCommand func() *cobra.Command) tool {
 	}
 }
 
+var ourCert = ours(func() *cobra.Command { return Cert(nil) })
+
 func theirs(t *testing.T, find func(string) (string, error), version string) tool {
 	t.Helper()
 	path, err := find(version)
@@ -73,7 +75,7 @@ func TestFilesPassBetweenUsAndNebulaCert(t *testing.T) {
 		{"P-256", binaries.Latest, "--curve P256", "", "--curve P256", "--networks 10.0.0.1/24"},
 		{"encrypted", binaries.Latest, "--encrypt --argon-memory 64", "", "", "--networks 10.0.0.1/24"},
 	} {
-		us, them := ours(Cert), theirs(t, binaries.CertTool, tc.release)
+		us, them := ourCert, theirs(t, binaries.CertTool, tc.release)
 		for _, side := range []struct {
 			name        string
 			maker, user tool
@@ -104,7 +106,7 @@ func TestFilesPassBetweenUsAndNebulaCert(t *testing.T) {
 
 func TestSignBothVersions(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Cert)
+	run := ourCert
 	run.must(t, "ca --name farm")
 	run.must(t, "sign --name a --networks fd00::1/64,10.0.0.1/24 --version 1,2 --out-qr a.png")
 	if id := loadIdentity(t, "a"); len(id.Credentials()) != 2 || len(id.Networks()) != 2 {
@@ -122,7 +124,7 @@ func TestSignBothVersions(t *testing.T) {
 func TestRefusalsLeaveNoFiles(t *testing.T) {
 	t.Chdir(t.TempDir())
 	t.Setenv(passphraseVariable, "")
-	run := ours(Cert)
+	run := ourCert
 	run.must(t, "ca --name farm --networks 10.0.0.0/8,fd00::/8 --duration 2h")
 	run.must(t, "ca --name other --out-crt other.crt --out-key other.key")
 	run.must(t, "sign --name a --networks 10.0.0.1/24")
@@ -156,7 +158,7 @@ func TestRefusalsLeaveNoFiles(t *testing.T) {
 
 func TestPrintEscapesNames(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Cert)
+	run := ourCert
 	run.must(t, "ca --name \x1b[2J\u202e")
 	if out := run.must(t, "print --path ca.crt") + run.must(t, "print --json --path ca.crt"); strings.ContainsAny(out, "\x1b\u202e") {
 		t.Errorf("printed %q", out)

@@ -58,34 +58,30 @@ func (d Directory) Stamp() (string, error) {
 	return fmt.Sprintf("%x", sum.Sum(nil)), err
 }
 
-// Records reads every host's certificates, and the blocklist. It fails if it cannot read one, since a revocation must cover them all.
+// Records reads every host's certificates, and the blocklist. It returns what it can, with an error for the rest.
 func (d Directory) Records() (r admin.Records, err error) {
 	if r.Stamp, err = d.Stamp(); err != nil {
 		return r, err
 	}
-	all, err := onRecord(d.Path)
-	if err != nil {
-		return r, err
-	}
-	all = slices.DeleteFunc(all, func(c cert.Certificate) bool { return c.IsCA() || len(c.Networks()) == 0 })
+	all, unread := onRecord(d.Path)
+	r.All = slices.DeleteFunc(all, func(c cert.Certificate) bool { return c.IsCA() || len(c.Networks()) == 0 })
 	inUse, _ := neighbours(d.Cmd, d.Path) // onRecord has judged the same files
 	for i, c := range inUse {
-		if last := len(r.Certs) - 1; i > 0 && inUse[i-1].path == c.path && isPartner(r.Certs[last], c) {
-			r.Certs[last] = append(r.Certs[last], c.Certificate)
+		if last := len(r.InUse) - 1; i > 0 && inUse[i-1].path == c.path && isPartner(r.InUse[last], c) {
+			r.InUse[last] = append(r.InUse[last], c.Certificate)
 		} else {
-			r.Certs = append(r.Certs, []cert.Certificate{c.Certificate})
+			r.InUse = append(r.InUse, []cert.Certificate{c.Certificate})
 		}
 	}
-	r.Certs = slices.AppendSeq(r.Certs, slices.Chunk(all, 1))
 
 	list, once, err := d.blocklists()
-	listed := listedCerts{}
-	listed.add(list.among(all))
 	r.Blocklist = slices.Sorted(maps.Keys(list))
 	// The entry of an expired certificate may have been taken out to shorten the list, and its host is revoked still.
-	r.Barred = func(c cert.Certificate) bool {
-		return listed.bars(c) || once.names(c) && time.Now().After(c.NotAfter())
+	r.Pruned = func(c cert.Certificate) bool { return once.names(c) && time.Now().After(c.NotAfter()) }
+	if err = errors.Join(unread, err); err != nil { // so that the directory is read again
+		r.Stamp = fmt.Sprintf("%x", sha256.Sum256([]byte(r.Stamp+err.Error())))
 	}
+	r.Partial = unread != nil
 	return r, err
 }
 
@@ -113,11 +109,11 @@ func (d Directory) blocklists() (now, once blocklist, err error) {
 func (d Directory) Network(ca *pki.Signer, r admin.Records) (n admin.Network, err error) {
 	n = admin.Network{CA: ca, Cipher: config.CipherAES}
 	var networks, ofOtherCAs []netip.Prefix
-	for _, certs := range r.Certs {
-		if certs[0].Issuer() == pki.Fingerprint(ca.Cert) {
-			networks = append(networks, certs[0].Networks()[0])
+	for _, c := range r.All {
+		if c.Issuer() == pki.Fingerprint(ca.Cert) {
+			networks = append(networks, c.Networks()[0])
 		} else {
-			ofOtherCAs = append(ofOtherCAs, certs[0].Networks()[0])
+			ofOtherCAs = append(ofOtherCAs, c.Networks()[0])
 		}
 	}
 	if len(networks) == 0 { // as after a fleet's change of CA
@@ -195,7 +191,7 @@ func (d Directory) ReplaceCA(outdated func(cert.Certificate) bool, next *pki.Sig
 		return err
 	}
 	retired := "retired-ca." + pki.Fingerprint(old.Cert)[:8]
-	if err := os.MkdirAll(d.File(retired), 0o700); err != nil {
+	if err := safefile.MkdirAll(d.File(retired)); err != nil {
 		return err
 	}
 	for _, f := range []output{

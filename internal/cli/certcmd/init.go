@@ -18,11 +18,13 @@ import (
 
 	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
+	"laneway/internal/fleet/admin"
+	"laneway/internal/logging"
 	"laneway/internal/pki"
 )
 
 type initOptions struct {
-	check                NewHostsCheck
+	open                 OpenFleet
 	network, dir, groups string
 	lighthouse, allow    []string
 	stripe               bool
@@ -30,12 +32,9 @@ type initOptions struct {
 	duration             time.Duration
 }
 
-// NewHostsCheck may refuse the names and addresses that init is about to give out.
-type NewHostsCheck func(Directory, map[string]netip.Addr) error
-
-// Init returns the init command. check may be nil.
-func Init(check NewHostsCheck) *cobra.Command {
-	o := initOptions{check: check}
+// Init returns the init command.
+func Init(open OpenFleet) *cobra.Command {
+	o := initOptions{open: open}
 	cmd := &cobra.Command{
 		Use:   "init --lighthouse ADDRESS[:PORT] NAME...",
 		Short: "Start a network, or add hosts to one",
@@ -77,7 +76,7 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(o.dir, 0o700); err != nil {
+	if err := safefile.MkdirAll(o.dir); err != nil {
 		return err
 	}
 	lock, err := safefile.Lock(o.dir) // or two runs could give out one address
@@ -85,6 +84,11 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 		return err
 	}
 	defer lock.Close()
+	return o.open.with(Directory{o.dir, cmd}, func(fleet *admin.Admin) error { return o.addHosts(cmd, fleet, names, inbound) })
+}
+
+// addHosts does the work of run. fleet may be nil.
+func (o *initOptions) addHosts(cmd *cobra.Command, fleet *admin.Admin, names []string, inbound []opening) error {
 	var out outputs
 	ca, err := o.authority(cmd, &out)
 	if err != nil {
@@ -100,11 +104,13 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 	if err != nil {
 		return err
 	}
+	if fleet != nil {
+		if err := book.addFleet(cmd.Context(), fleet, names); err != nil {
+			return err
+		}
+	}
 	hosts, err := enrol(book, names)
 	if err != nil {
-		return err
-	}
-	if err := o.checkNew(cmd, hosts); err != nil {
 		return err
 	}
 	lighthouses, err := o.lighthouses(book)
@@ -113,19 +119,8 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 	}
 
 	var summary strings.Builder
-	var issued []byte
-	out.record = func() error {
-		if len(issued) == 0 {
-			return nil
-		}
-		if err := restamp(o.dir); err != nil { // an older copy would give out addresses that are in use
-			return err
-		}
-		if err := writeLighthouses(o.path(lighthousesFile), lighthouses); err != nil {
-			return err
-		}
-		return addToLedger(o.path(issuedFile), issued)
-	}
+	var issued []cert.Certificate
+	out.record = func() error { return o.record(cmd, fleet, issued, lighthouses) }
 	for _, h := range hosts {
 		file := hostFile{
 			Name: h.name, Network: h.network, CA: string(out.pem(ca.Cert)), Lighthouses: lighthouses, Inbound: inbound,
@@ -137,10 +132,14 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 				path = h.cert.path
 			}
 			outcome, err = " (enrolled before)", o.checkExisting(cmd, h.cert, file)
+			if book.isRevoked(h.cert) {
+				outcome = " (REVOKED, so this file is of no use: remove it and its .crt to add the host again)"
+			}
 		} else {
 			warnOfSharedAddress(cmd, h.name, []netip.Prefix{h.network}, certs)
-			err = o.addHost(&out, ca, &file)
-			issued = append(issued, file.Cert...)
+			var c cert.Certificate
+			c, err = o.addHost(&out, ca, &file)
+			issued = append(issued, c)
 		}
 		if err != nil {
 			return err
@@ -150,20 +149,32 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 	fmt.Fprintf(&summary, "\nEach .yml holds a private key. Copy it to its host, and run there: sudo laneway -config NAME.yml\n"+
 		"Keep %s safe: it can add hosts. The certificates expire on %s.\n", o.path("ca.key"), ca.Cert.NotAfter().UTC().Format(time.DateOnly))
 	out.add(stdio, []byte(summary.String()))
-	return out.write(cmd)
+	if err := out.write(cmd); err != nil || fleet == nil {
+		return err
+	}
+	if err := fleet.Deliver(cmd.Context(), issued); err != nil { // the authority notes it as it reads the files
+		cmd.PrintErrln("warning:", logging.Escape(err.Error()))
+	}
+	return nil
 }
 
-func (o *initOptions) checkNew(cmd *cobra.Command, hosts []member) error {
-	added := map[string]netip.Addr{}
-	for _, h := range hosts {
-		if h.cert == nil {
-			added[h.name] = h.network.Addr()
-		}
-	}
-	if o.check == nil || len(added) == 0 {
+// record notes the new hosts, before their files are written.
+func (o *initOptions) record(cmd *cobra.Command, fleet *admin.Admin, issued []cert.Certificate, lighthouses []lighthouse) error {
+	if len(issued) == 0 {
 		return nil
 	}
-	return o.check(Directory{o.dir, cmd}, added)
+	if err := restamp(o.dir); err != nil { // an older copy would give out addresses that are in use
+		return err
+	}
+	if fleet != nil {
+		if err := fleet.Reserve(cmd.Context(), issued); err != nil {
+			return err
+		}
+	}
+	if err := writeLighthouses(o.path(lighthousesFile), lighthouses); err != nil {
+		return err
+	}
+	return addToLedger(o.path(issuedFile), []byte(pki.EncodeCerts(issued...)))
 }
 
 // halfEnrolled finds the hosts that have a configuration but no .crt, as a run that is killed leaves one.
@@ -266,20 +277,20 @@ func (o *initOptions) existingAuthority(cmd *cobra.Command) (*pki.Signer, error)
 	return ca, nil
 }
 
-func (o *initOptions) addHost(out *outputs, ca *pki.Signer, host *hostFile) error {
+func (o *initOptions) addHost(out *outputs, ca *pki.Signer, host *hostFile) (cert.Certificate, error) {
 	key, err := pki.NewHostKey(ca.Cert.Curve(), rand.Reader)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	t := cert.TBSCertificate{Version: ca.Cert.Version(), Name: host.Name, Networks: []netip.Prefix{host.Network}, PublicKey: key.Public}
 	t.Groups = SplitList(o.groups)
 	c, err := ca.Sign(t, time.Now(), 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	host.Cert, host.Key = string(out.pem(c)), string(cert.MarshalPrivateKeyToPEM(c.Curve(), key.Private))
 	text, err := host.render()
 	out.add(o.path(host.Name+".yml"), text)
 	out.addCerts(o.path(host.Name+".crt"), "", c)
-	return err
+	return c, err
 }

@@ -108,7 +108,7 @@ func TestInitKeepsItsNetworkBesideHostsThatCertSigned(t *testing.T) {
 	} {
 		t.Chdir(t.TempDir())
 		ours(plainInit).must(t, "--lighthouse 192.0.2.1 alpha beta")
-		ours(Cert).must(t, "sign --name odd --networks "+signed)
+		ourCert.must(t, "sign --name odd --networks "+signed)
 		ours(plainInit).must(t, "--lighthouse 192.0.2.1 gamma")
 		text, err := os.ReadFile("gamma.yml")
 		if err != nil || !strings.Contains(string(text), want) || !strings.Contains(string(text), `hosts: ["10.42.0.1"]`) {
@@ -123,8 +123,8 @@ func TestInitDoesNotReuseTheAddressOfAHostThatWasNotRenewed(t *testing.T) {
 	if err := errors.Join(os.Rename("ca.crt", "old.pem"), os.Remove("ca.key")); err != nil {
 		t.Fatal(err)
 	}
-	ours(Cert).must(t, "ca --name Next")
-	ours(Cert).must(t, "renew --old-ca old.pem alpha.crt")
+	ourCert.must(t, "ca --name Next")
+	ourCert.must(t, "renew --old-ca old.pem alpha.crt")
 	ours(plainInit).must(t, "--lighthouse 192.0.2.1 gamma")
 	if text, err := os.ReadFile("gamma.yml"); err != nil || !strings.Contains(string(text), "10.42.0.3/16") {
 		t.Errorf("want the address after the lost host's: %v\n%.100s", err, text)

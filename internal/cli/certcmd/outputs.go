@@ -91,7 +91,7 @@ func (o *outputs) createAll(ctx context.Context, files []output) error {
 	for i, f := range files {
 		err := context.Cause(ctx)
 		if err == nil {
-			err = safefile.Create(f.path, f.data)
+			err = create(f.path, f.data)
 		}
 		if err != nil {
 			for _, made := range slices.Backward(files[:i]) { // so that a kill leaves a state that a run passes through

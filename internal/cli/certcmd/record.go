@@ -33,7 +33,7 @@ func addToLedger(path string, pem []byte) error {
 	case len(pem) == 0:
 		return nil
 	case errors.Is(err, fs.ErrNotExist):
-		return safefile.Create(path, pem)
+		return create(path, pem)
 	case err != nil:
 		return err
 	case !bytes.HasSuffix(text, []byte("\n")):
@@ -70,12 +70,12 @@ func dirsOf(paths []string) ([]string, error) {
 }
 
 // onRecord returns, once each, the certificates in a directory's ledgers, .crt files and configurations.
-func onRecord(dir string) ([]cert.Certificate, error) {
+// It returns what it can, with an error for the rest.
+func onRecord(dir string) (all []cert.Certificate, unread error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
 	}
-	var all []cert.Certificate
 	seen := map[string]bool{}
 	for _, entry := range entries {
 		name, path := entry.Name(), filepath.Join(dir, entry.Name())
@@ -84,9 +84,7 @@ func onRecord(dir string) ([]cert.Certificate, error) {
 			continue
 		}
 		text, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
+		unread = errors.Join(unread, err)
 		for _, b := range pki.Blocks(text) {
 			if seen[string(b.PEM)] && b.Err == nil {
 				continue
@@ -98,11 +96,11 @@ func onRecord(dir string) ([]cert.Certificate, error) {
 			case name == replacedFile && errors.Is(err, pki.ErrCutShort): // the renewal that tore it went no further, so the certificate kept its file
 			case yaml, b.Type == "CERTIFICATE": // a key, PEM in a quoted string, or a web server's certificate
 			default:
-				return nil, fmt.Errorf("%s: %w; restore the file from a backup, or delete that block", path, err)
+				unread = errors.Join(unread, fmt.Errorf("%s: %w; restore the file from a backup, or delete that block", path, err))
 			}
 		}
 	}
-	return all, nil
+	return all, unread
 }
 
 // blocklist is a set of fingerprints.

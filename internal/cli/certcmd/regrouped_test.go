@@ -8,7 +8,7 @@ import (
 
 func TestAListedCertificateBarsOnlyThoseThatGrantAsMuch(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Cert)
+	run := ourCert
 	run.must(t, "ca --name farm")
 	run.must(t, "keygen --out-key a.key --out-pub a.pub")
 	const sign = "sign --in-pub a.pub --out-crt a.crt --name a --networks 10.0.0.1/24,fd00::1/64 --unsafe-networks 10.1.0.0/16 --groups admin,web "
@@ -38,7 +38,7 @@ func TestAListedCertificateBarsOnlyThoseThatGrantAsMuch(t *testing.T) {
 
 func TestSignKeepsTheKeyOfACertificate(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Cert)
+	run := ourCert
 	run.must(t, "ca --name farm --curve P256")
 	run.must(t, "sign --name a --networks 10.0.0.1/24 --version 1,2 --out-crt old.pem")
 	run.must(t, "sign --name a --networks 10.0.0.1/24 --in-pub old.pem")

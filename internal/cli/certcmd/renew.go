@@ -17,6 +17,8 @@ import (
 
 	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
+	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/store"
 	"laneway/internal/logging"
 	"laneway/internal/pki"
 )
@@ -25,12 +27,13 @@ import (
 const revokedFile = "revoked.txt"
 
 type renewOptions struct {
+	open                            OpenFleet
 	caCert, caKey, oldCA, blocklist string
 	duration                        time.Duration
 }
 
-func renewCommand() *cobra.Command {
-	var o renewOptions
+func renewCommand(open OpenFleet) *cobra.Command {
+	o := renewOptions{open: open}
 	cmd := &cobra.Command{
 		Use:   "renew FILE...",
 		Short: "Renew hosts' certificates, with the same name, addresses, groups and key",
@@ -40,7 +43,8 @@ configuration with its certificate inside. The host keeps its key, so only the c
 Only what this authority or --old-ca signed is renewed. If any file is refused, none is changed.
 The old certificates stay valid until they expire, and are added to ` + replacedFile + ` beside each file.
 A renewed certificate has a new fingerprint, so pass --blocklist if a revoked host's file may be among them.
-A certificate is also left out if the list has another on record in the same directory, with its key, that grants no more.`,
+A certificate is also left out if the list has another on record in the same directory, with its key, that grants no more.
+In a fleet's directory it needs 'laneway fleet serve' to be running, and leaves out what the fleet has revoked or taken a group from.`,
 		Example: `  laneway cert renew --blocklist blocklist.yml *.crt
   laneway cert renew --ca-crt next/ca.crt --ca-key next/ca.key --old-ca ca.crt *.crt`,
 		Args: func(_ *cobra.Command, paths []string) error {
@@ -63,6 +67,8 @@ A certificate is also left out if the list has another on record in the same dir
 // renewal is one run. It signs each certificate once, so that a host's .crt and .yml stay alike.
 type renewal struct {
 	ca       *pki.Signer
+	fleet    *admin.Admin           // or nil
+	hosts    map[string]*store.Host // the fleet's, by ID
 	issuers  []cert.Certificate
 	blocked  blocklist
 	listed   listedCerts
@@ -72,6 +78,7 @@ type renewal struct {
 	now      time.Time
 	duration time.Duration
 	signed   map[string]cert.Certificate // by the old fingerprint
+	renewed  []cert.Certificate          // those that go into a file
 	summary  strings.Builder
 }
 
@@ -108,7 +115,14 @@ func (o *renewOptions) run(cmd *cobra.Command, paths []string) error {
 			return err
 		}
 	}
-	return r.renewFiles(cmd, paths)
+	return o.open.with(Directory{filepath.Dir(o.caCert), cmd}, func(fleet *admin.Admin) (err error) {
+		if r.fleet = fleet; fleet != nil {
+			if r.hosts, err = fleet.Hosts(cmd.Context()); err != nil {
+				return err
+			}
+		}
+		return r.renewFiles(cmd, paths)
+	})
 }
 
 func (r *renewal) renewFiles(cmd *cobra.Command, paths []string) error {
@@ -126,6 +140,11 @@ func (r *renewal) renewFiles(cmd *cobra.Command, paths []string) error {
 		return r.stuck
 	} else if r.stuck != nil {
 		cmd.PrintErrln("warning:", logging.Escape(r.stuck.Error()))
+	}
+	if r.fleet != nil {
+		if err := r.fleet.RecordRenewed(cmd.Context(), r.renewed); err != nil {
+			return err
+		}
 	}
 	if err := writeRenewed(files); err != nil {
 		return err
@@ -226,6 +245,7 @@ func (r *renewal) renewFile(path string) (renewedFile, error) {
 		if next == nil {
 			continue
 		}
+		r.renewed = append(r.renewed, next)
 		var out outputs
 		pem := out.pem(next)
 		f.issued, f.replaced = append(f.issued, pem...), append(f.replaced, out.pem(old)...)
@@ -252,6 +272,11 @@ func (r *renewal) renew(old cert.Certificate) (next cert.Certificate, outcome st
 	}
 	if r.once.names(old) && old.Expired(r.now) {
 		return nil, "was revoked and has expired, and is not renewed: put it back on the blocklist, or take it out of " + revokedFile + " to admit it", nil
+	}
+	if h := r.hosts[store.HostID(old.PublicKey())]; h != nil && h.ShutOut() {
+		return nil, "has been revoked in the fleet, and is not renewed", nil
+	} else if h != nil && slices.ContainsFunc(old.Groups(), h.Denies) {
+		return nil, "has lost a group in the fleet, and is not renewed: 'laneway fleet export' has its certificate", nil
 	}
 	// Otherwise whoever supplies the file would choose its addresses and groups.
 	issuer := slices.IndexFunc(r.issuers, func(ca cert.Certificate) bool { return old.CheckSignature(ca.PublicKey()) })
@@ -301,5 +326,3 @@ func (r *renewal) chosenLength(c, issuer cert.Certificate) time.Duration {
 }
 
 func lengthOf(c cert.Certificate) time.Duration { return c.NotAfter().Sub(c.NotBefore()) }
-
-// pki.Fingerprint cannot fail for a certificate that has been parsed.

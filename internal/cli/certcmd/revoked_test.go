@@ -17,7 +17,7 @@ import (
 
 func fingerprintIn(t *testing.T, path string) string {
 	t.Helper()
-	certs, err := readCerts(Cert(), path)
+	certs, err := readCerts(Cert(nil), path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,10 +48,10 @@ func backdate(t *testing.T, lives map[string][2]time.Duration) {
 
 func TestRenewLeavesOutAKeyWhoseEarlierCertificateIsListed(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Cert)
+	run := ourCert
 	run.must(t, "ca --name farm --curve P256")
 	run.must(t, "sign --name a --networks 10.0.0.1/24 --duration 1h")
-	certs, _ := readCerts(Cert(), "a.crt")
+	certs, _ := readCerts(Cert(nil), "a.crt")
 	twin, _ := cert.CalculateAlternateFingerprint(certs[0])
 	run.must(t, "renew --duration 2h a.crt")
 	for entry, want := range map[string]string{
@@ -72,7 +72,7 @@ func TestRenewLeavesOutARevokedCertificateThatWasPrunedOnceExpired(t *testing.T)
 	t.Chdir(t.TempDir())
 	backdate(t, map[string][2]time.Duration{"gone": {-time.Hour, time.Minute}, "late": {-time.Hour, time.Minute}})
 	write(t, "revoked.txt", fingerprintIn(t, "gone.crt"))
-	if out := ours(Cert).must(t, "renew --blocklist /dev/null gone.crt late.crt"); !strings.Contains(out, "gone was revoked") || !strings.Contains(out, "late is renewed") {
+	if out := ourCert.must(t, "renew --blocklist /dev/null gone.crt late.crt"); !strings.Contains(out, "gone was revoked") || !strings.Contains(out, "late is renewed") {
 		t.Error(out)
 	}
 }
@@ -80,7 +80,7 @@ func TestRenewLeavesOutARevokedCertificateThatWasPrunedOnceExpired(t *testing.T)
 func TestACertificateThatEndsWithItsCAHoldsUpNoOther(t *testing.T) {
 	t.Chdir(t.TempDir())
 	backdate(t, map[string][2]time.Duration{"long": {-99 * time.Hour, 0}, "short": {-time.Minute, 10 * time.Minute}})
-	if out := ours(Cert).must(t, "renew long.crt short.crt"); !strings.Contains(out, `warning: "long" already ends`) || !strings.Contains(out, "short is renewed") {
+	if out := ourCert.must(t, "renew long.crt short.crt"); !strings.Contains(out, `warning: "long" already ends`) || !strings.Contains(out, "short is renewed") {
 		t.Error(out)
 	}
 }
@@ -88,7 +88,7 @@ func TestACertificateThatEndsWithItsCAHoldsUpNoOther(t *testing.T) {
 func TestRenewReadsNothingUntilItHasTheDirectory(t *testing.T) {
 	t.Chdir(t.TempDir())
 	ours(plainInit).must(t, "--lighthouse 192.0.2.1 --groups admin demoted lost")
-	ours(Cert).must(t, "sign --name demoted --networks 10.42.0.1/16 --in-pub demoted.crt --out-crt next")
+	ourCert.must(t, "sign --name demoted --networks 10.42.0.1/16 --in-pub demoted.crt --out-crt next")
 	lost := fingerprintIn(t, "lost.crt")
 	lock, err := safefile.Lock(".")
 	if err != nil {
@@ -97,20 +97,20 @@ func TestRenewReadsNothingUntilItHasTheDirectory(t *testing.T) {
 	whole, _ := filepath.Abs("lost.crt") // a second name for the directory
 	done := make(chan error)
 	write(t, "list", "")
-	go func() { _, err := ours(Cert)("renew --duration 1h --blocklist list demoted.crt " + whole); done <- err }()
+	go func() { _, err := ourCert("renew --duration 1h --blocklist list demoted.crt " + whole); done <- err }()
 	time.Sleep(100 * time.Millisecond)
 	write(t, "list", lost)
 	if err := errors.Join(os.Rename("next", "demoted.crt"), lock.Close(), <-done); err != nil {
 		t.Fatal(err)
 	}
-	if strings.Contains(ours(Cert).must(t, "print --path demoted.crt"), "admin") || fingerprintIn(t, "lost.crt") != lost {
+	if strings.Contains(ourCert.must(t, "print --path demoted.crt"), "admin") || fingerprintIn(t, "lost.crt") != lost {
 		t.Error("the renewal undid a change of groups or a revocation")
 	}
 }
 
 func TestEveryCertificateStaysOnRecord(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Cert)
+	run := ourCert
 	ours(plainInit).must(t, "--lighthouse 192.0.2.1 a")
 	had := []string{fingerprintIn(t, "a.crt")}
 	for _, line := range []string{"renew --duration 1h a.crt", "sign --name a --networks 10.42.0.1/16"} {
@@ -129,7 +129,7 @@ func TestEveryCertificateStaysOnRecord(t *testing.T) {
 // An older renew appended in place, so a full disk left any part of a block, and the next run joined its own to that.
 func TestATornLedgerLosesNoCertificate(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Cert)
+	run := ourCert
 	ours(plainInit).must(t, "--lighthouse 192.0.2.1 a b")
 	files, b := directory(t), fingerprintIn(t, "b.crt")
 	for _, name := range []string{"b.crt", "b.yml", issuedFile} {
@@ -147,8 +147,8 @@ func TestATornLedgerLosesNoCertificate(t *testing.T) {
 
 func TestPrintReadsAllOfALongInput(t *testing.T) {
 	t.Chdir(t.TempDir())
-	ours(Cert).must(t, "ca --name last")
-	cmd, out := Cert(), &strings.Builder{}
+	ourCert.must(t, "ca --name last")
+	cmd, out := Cert(nil), &strings.Builder{}
 	cmd.SetArgs([]string{"print", "--path", "-"})
 	cmd.SetIn(strings.NewReader(strings.Repeat(strings.Repeat(" ", 1023)+"\n", 5<<10) + directory(t)["ca.crt"]))
 	cmd.SetOut(out)
@@ -159,7 +159,7 @@ func TestPrintReadsAllOfALongInput(t *testing.T) {
 
 func TestSignTakesNoKeyOrNetworkByChance(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Cert)
+	run := ourCert
 	run.refuses(t, "ca --name farm --out-crt=", "--out-crt is required")
 	run.must(t, "ca --name farm")
 	run.must(t, "keygen --out-key a.key --out-pub a.pub")

@@ -114,7 +114,7 @@ func TestInitsAtOnceGiveOutEachAddressOnce(t *testing.T) {
 
 func TestSignWarnsOfAnAddressInUse(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Cert)
+	run := ourCert
 	run.must(t, "ca --name farm")
 	write(t, "web.crt", "not Nebula's")
 	for _, c := range [][2]string{
@@ -131,7 +131,7 @@ func TestSignWarnsOfAnAddressInUse(t *testing.T) {
 
 func TestRenewKeepsAllButTheDates(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Cert)
+	run := ourCert
 	run.must(t, "ca --name farm --duration 100h")
 	run.must(t, "sign --name a --networks 10.0.0.1/24,fd00::1/64 --unsafe-networks 172.16.0.0/24 --groups x,y --version 1,2 --duration 1h")
 	run.must(t, "sign --name gone --networks 10.0.0.2/24 --duration 1h")
@@ -168,7 +168,7 @@ func TestRenewKeepsAllButTheDates(t *testing.T) {
 
 func TestRenewInsideAConfiguration(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Cert)
+	run := ourCert
 	ours(plainInit).must(t, "--lighthouse 192.0.2.1 --duration 2m a")
 	run.refuses(t, "renew a.crt a.yml", "already ends with its CA")
 	run.must(t, "ca --name next --out-crt next.crt --out-key next.key")

@@ -16,19 +16,22 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/config"
+	"laneway/internal/fleet/admin"
+	"laneway/internal/logging"
 	"laneway/internal/pki"
 )
 
 type signOptions struct {
 	subject
+	open                   OpenFleet
 	caCert, caKey, inPub   string
 	duration               time.Duration
 	versions               []uint
 	outCert, outKey, outQR string
 }
 
-func signCommand() *cobra.Command {
-	var o signOptions
+func signCommand(open OpenFleet) *cobra.Command {
+	o := signOptions{open: open}
 	cmd := &cobra.Command{
 		Use:   "sign --name NAME --networks ADDRESS/BITS",
 		Short: "Issue a host's certificate",
@@ -36,7 +39,8 @@ func signCommand() *cobra.Command {
 there and pass the public half as --in-pub.
 
 It warns if a certificate beside the new one, or beside the authority, has the same address.
-The certificate is also added to ` + issuedFile + ` beside the authority, where revocation finds it.`,
+The certificate is also added to ` + issuedFile + ` beside the authority, where revocation finds it.
+In a fleet's directory it is first recorded in the database, which needs 'laneway fleet serve' to be running.`,
 		Example: "  laneway cert sign --name render7 --networks 10.42.0.7/16 --groups render",
 		Args:    onlyFlags("name", "networks"),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
@@ -85,17 +89,30 @@ func (o *signOptions) run(cmd *cobra.Command) error {
 		warnOfSharedAddress(cmd, t.Name, t.Networks, others)
 	}
 	out.addCerts(path, o.outQR, certs...)
-	out.record = func() error { return o.record(cmd, out.pem(certs...)) }
+	out.record = func() error { return o.record(cmd, certs) }
 	return out.write(cmd)
 }
 
-// record adds to the ledger beside the authority's certificate, unless that is a pipe or its directory is not ours to change.
-func (o *signOptions) record(cmd *cobra.Command, pem []byte) error {
+// record tells the fleet, and adds to the ledger, beside the authority's certificate, unless that is a pipe or its directory is not ours to change.
+func (o *signOptions) record(cmd *cobra.Command, certs []cert.Certificate) error {
 	dir := filepath.Dir(o.caCert)
 	if info, _ := os.Lstat(o.caCert); info == nil || dir == "/dev" || filepath.Base(dir) == "fd" {
 		return nil
 	}
-	err := recordIssued(dir, pem)
+	err := o.open.with(Directory{dir, cmd}, func(fleet *admin.Admin) error {
+		if fleet == nil {
+			return nil
+		}
+		warnings, err := fleet.Assign(cmd.Context(), certs)
+		for _, w := range warnings {
+			cmd.PrintErrln("warning:", logging.Escape(w))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = recordIssued(dir, []byte(pki.EncodeCerts(certs...)))
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) {
 		cmd.PrintErrf("warning: the certificate is not added to %s, so keep it for revocation: %v\n", issuedFile, err)
 		return nil
@@ -137,8 +154,8 @@ func (o *signOptions) signEach(ca *pki.Signer, subject cert.TBSCertificate) ([]c
 			return nil, err
 		}
 		if t.Version == cert.Version1 && len(versions) > 1 { // the v2 certificate carries the IPv6
-			t.Networks = slices.DeleteFunc(slices.Clone(t.Networks), isIPv6)
-			t.UnsafeNetworks = slices.DeleteFunc(slices.Clone(t.UnsafeNetworks), isIPv6)
+			t.Networks = slices.DeleteFunc(slices.Clone(t.Networks), pki.IsIPv6)
+			t.UnsafeNetworks = slices.DeleteFunc(slices.Clone(t.UnsafeNetworks), pki.IsIPv6)
 		}
 		c, err := ca.Sign(t, time.Now(), o.duration)
 		if err != nil {

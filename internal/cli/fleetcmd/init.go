@@ -1,24 +1,21 @@
 package fleetcmd
 
 import (
-	"errors"
-	"io/fs"
-	"net/netip"
-
 	"laneway/internal/cli/certcmd"
+	"laneway/internal/fleet/admin"
 )
 
-// CheckNewHosts keeps "laneway init" from giving out a name or an address that a host of the directory's fleet has.
-func CheckNewHosts(dir certcmd.Directory, hosts map[string]netip.Addr) error {
+// OpenToSign is the certcmd.OpenFleet of "init", "cert sign" and "cert renew".
+func OpenToSign(dir certcmd.Directory) (*admin.Admin, error) {
 	f := newFleet(dir)
-	if err := f.readManifest(); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+	if err := f.readManifest(); err != nil {
+		return nil, err
 	}
 	if err := f.openExisting(); err != nil {
-		return err
+		return nil, err
 	}
-	defer f.Store.Close()
-	return f.CheckFree(f.ctx, hosts)
+	if err := f.importDirectory(); err != nil {
+		f.warn("%v", err)
+	}
+	return &f.Admin, nil
 }

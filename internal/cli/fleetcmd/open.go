@@ -25,7 +25,7 @@ const (
 	// systemDir is that of the package's laneway-fleet.service.
 	systemDir = "/var/lib/laneway-fleet"
 
-	manifestFile   = "fleet.json"
+	manifestFile   = certcmd.FleetFile
 	manifestFormat = 1
 	databaseFile   = "fleet.db"
 
@@ -160,11 +160,8 @@ func (f *fleet) importDirectory() error {
 	if done, err := f.HasImported(f.ctx, stamp); done || err != nil {
 		return err
 	}
-	records, err := f.Records()
-	if err != nil {
-		return err
-	}
-	return f.Import(f.ctx, records)
+	records, unread := f.Records()
+	return errors.Join(f.Import(f.ctx, records), unread)
 }
 
 func (f *fleet) say(format string, args ...any) { say(f.Cmd.OutOrStdout(), format, args...) }

@@ -31,16 +31,34 @@ func ErrExists(path string) error {
 
 // Create makes a file that did not exist.
 func Create(path string, data []byte) error {
+	return PutInPlace(path, data, func(temp string) error { return renameToNew(temp, path) })
+}
+
+// CreateForDirOwner is Create, but root gives the file to the user who owns its directory.
+func CreateForDirOwner(path string, data []byte) error {
+	var dir unix.Stat_t
+	if err := unix.Stat(filepath.Dir(path), &dir); err != nil {
+		return &fs.PathError{Op: "stat", Path: filepath.Dir(path), Err: err}
+	}
 	return PutInPlace(path, data, func(temp string) error {
-		err := unix.Renameat2(unix.AT_FDCWD, temp, unix.AT_FDCWD, path, unix.RENAME_NOREPLACE)
-		if errors.Is(err, unix.EINVAL) { // NFS lacks that flag, and FAT lacks links
-			err = os.Link(temp, path)
+		if os.Geteuid() == 0 {
+			if err := os.Lchown(temp, int(dir.Uid), int(dir.Gid)); err != nil {
+				return err
+			}
 		}
-		if errors.Is(err, fs.ErrExist) {
-			return ErrExists(path)
-		}
-		return err
+		return renameToNew(temp, path)
 	})
+}
+
+func renameToNew(temp, path string) error {
+	err := unix.Renameat2(unix.AT_FDCWD, temp, unix.AT_FDCWD, path, unix.RENAME_NOREPLACE)
+	if errors.Is(err, unix.EINVAL) { // NFS lacks that flag, and FAT lacks links
+		err = os.Link(temp, path)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return ErrExists(path)
+	}
+	return err
 }
 
 // Replace gives a file new contents, and keeps its owner and mode.
@@ -61,23 +79,16 @@ func Replace(path string, data []byte) error {
 	})
 }
 
-// Write is Create or Replace, whichever applies. It also puts the file's name on disk, so that several keep their order.
+// Write is Create or Replace, whichever applies.
 func Write(path string, data []byte) error {
-	write := Replace
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		write = Create
+		return Create(path, data)
 	}
-	if err := write(path, data); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return Replace(path, data)
 }
 
 // PutInPlace writes data beside path, and has move give it that name, so that path is never half written.
+// The name is on disk as it returns, so that several files keep their order through a power cut.
 func PutInPlace(path string, data []byte, move func(temp string) error) error {
 	temp := filepath.Join(filepath.Dir(path), "."+rand.Text()+".tmp")
 	f, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -88,8 +99,36 @@ func PutInPlace(path string, data []byte, move func(temp string) error) error {
 			err = move(temp)
 		}
 	}
+	if err == nil {
+		err = syncDir(filepath.Dir(path))
+	}
 	if failure, ok := errors.AsType[*fs.PathError](err); ok {
 		return &fs.PathError{Op: failure.Op, Path: path, Err: failure.Err}
 	}
 	return err
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if errors.Is(err, fs.ErrPermission) { // a drop box, which can be written to and not opened
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// MkdirAll makes a directory and its parents, and puts their names on disk.
+func MkdirAll(path string) error {
+	parent := filepath.Dir(filepath.Clean(path))
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := MkdirAll(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDir(parent)
 }

@@ -28,13 +28,7 @@ func (a Admin) update(ctx context.Context, f func(*store.Tx) error) (head int64,
 	return head, err
 }
 
-// later returns the time of a change that must outrank an earlier one, whatever the clock says.
-func (a Admin) later(than time.Time) time.Time {
-	if now := a.Now(); now.After(than) {
-		return now.UTC()
-	}
-	return than.Add(time.Microsecond)
-}
+func (a Admin) later(than time.Time) time.Time { return store.Later(a.Now(), than) }
 
 // find returns the hosts that have a name or an overlay address, and at least one.
 // A name matches in another case only if it matches none as written.
@@ -59,22 +53,30 @@ func find(tx *store.Tx, host string) (found []*store.Host, err error) {
 	return found, nil
 }
 
-// findLive returns the one host of that name or address that is not revoked. Of the keys that one machine has had, that is the latest.
-func findLive(tx *store.Tx, host string) (*store.Host, error) {
+// findKeys returns the keys, but for revoked ones, of the one machine with a name or address. The one in use comes last.
+func findKeys(tx *store.Tx, host string) ([]*store.Host, error) {
 	found, err := find(tx, host)
 	if err != nil {
 		return nil, err
 	}
-	if found = slices.DeleteFunc(found, func(h *store.Host) bool { return h.ShutOut() }); len(found) == 0 {
+	if found = slices.DeleteFunc(found, (*store.Host).ShutOut); len(found) == 0 {
 		return nil, fmt.Errorf("%q has been revoked", host)
 	}
-	latest := slices.MaxFunc(found, func(a, b *store.Host) int { return a.Changed.Compare(b.Changed) })
 	for _, h := range found {
-		if h.Current.Name != latest.Current.Name || h.Current.Addrs[0] != latest.Current.Addrs[0] {
-			return nil, fmt.Errorf("%q could be %s or %s", host, describe(h), describe(latest))
+		if h.Machine() != found[0].Machine() {
+			return nil, fmt.Errorf("%q could be %s or %s", host, describe(found[0]), describe(h))
 		}
 	}
-	return latest, nil
+	return found, tx.SortByUse(found)
+}
+
+// findLive returns the last of findKeys.
+func findLive(tx *store.Tx, host string) (*store.Host, error) {
+	keys, err := findKeys(tx, host)
+	if err != nil {
+		return nil, err
+	}
+	return keys[len(keys)-1], nil
 }
 
 func describe(h *store.Host) string {

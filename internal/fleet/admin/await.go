@@ -116,7 +116,7 @@ func (a Admin) AwaitSerial(ctx context.Context, serial uint64, limit time.Durati
 
 func (a Admin) awaitHosts(ctx context.Context, limit time.Duration, has func(*store.Report) bool) (t Tally, err error) {
 	const errSlow Delay = "a host has yet to confirm" // which the tally says
-	hosts, err := store.Read(ctx, a.Store, (*store.Tx).Hosts)
+	hosts, err := store.Read(ctx, a.Store, (*store.Tx).HostsInUse)
 	if err != nil {
 		return t, err
 	}

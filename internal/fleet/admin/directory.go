@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/netip"
-	"slices"
 	"strings"
 
 	"github.com/slackhq/nebula/cert"
@@ -17,17 +15,6 @@ import (
 	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
 )
-
-// Records is what a CA's directory has on its hosts.
-type Records struct {
-	// Stamp differs for any other state of the directory.
-	Stamp string
-	// Certs has each host's certificates. Those that are used together are in one slice, and those in use come first.
-	Certs     [][]cert.Certificate
-	Blocklist []string // sorted
-	// Barred reports whether a certificate would undo an entry of the blocklist.
-	Barred func(cert.Certificate) bool
-}
 
 // Network is what a CA's directory tells of the network as a whole.
 type Network struct {
@@ -111,51 +98,4 @@ func writeFirstRules(tx *store.Tx, rules *policy.Rules) error {
 	}
 	rules.Text = fmt.Sprintf(firstRules, &lighthouses, cipher)
 	return nil
-}
-
-// HasImported reports whether Import or Found has been given the records with a stamp.
-func (a Admin) HasImported(ctx context.Context, stamp string) (bool, error) {
-	stamps, err := store.Read(ctx, a.Store, (*store.Tx).Imported)
-	return slices.Contains(stamps, stamp), err
-}
-
-// Import adds the certificates and revocations that were made without the authority. It never takes one away.
-func (a Admin) Import(ctx context.Context, r Records) error {
-	return a.Store.Update(ctx, func(tx *store.Tx) error { return a.importRecords(tx, r) })
-}
-
-func (a Admin) importRecords(tx *store.Tx, r Records) (err error) {
-	hosts, listed := map[string]*store.Host{}, &policy.Policy{Blocklist: r.Blocklist}
-	for _, certs := range r.Certs {
-		id := store.HostID(certs[0].PublicKey())
-		if hosts[id] == nil {
-			if hosts[id], err = tx.Host(id); err != nil {
-				return err
-			}
-		}
-		if hosts[id] == nil {
-			hosts[id] = &store.Host{ID: id}
-		}
-		hosts[id].Learn(certs)
-		for _, c := range certs { // Block would miss an entry for the twin of a P-256 signature
-			if listed.Blocks(c) {
-				hosts[id].Find(c).Blocked = true
-			}
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(hosts)) {
-		h := hosts[id]
-		certs, err := h.Certs()
-		if err != nil {
-			return err
-		}
-		h.Revoked = h.Revoked || slices.ContainsFunc(certs, listed.Blocks) || slices.ContainsFunc(certs, r.Barred)
-		if err := tx.PutHost(h); err != nil {
-			return err
-		}
-	}
-	if err := tx.Block(r.Blocklist); err != nil {
-		return err
-	}
-	return tx.NoteImported(r.Stamp)
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"net/netip"
 	"slices"
 
 	"github.com/slackhq/nebula/cert"
@@ -13,26 +11,6 @@ import (
 	"laneway/internal/fleet/keyring"
 	"laneway/internal/fleet/store"
 )
-
-// CheckFree fails if any host has one of the addresses, or one that is not revoked has one of the names.
-func (a Admin) CheckFree(ctx context.Context, hosts map[string]netip.Addr) error {
-	return a.Store.View(ctx, func(tx *store.Tx) error {
-		for _, name := range slices.Sorted(maps.Keys(hosts)) {
-			named, namedErr := tx.HostsNamed(name)
-			at, atErr := tx.HostsAt(hosts[name])
-			switch {
-			case namedErr != nil || atErr != nil:
-				return errors.Join(namedErr, atErr)
-			case slices.ContainsFunc(named, func(h *store.Host) bool { return !h.ShutOut() }):
-				return fmt.Errorf("a host of the fleet has the name %s: revoke that one first, or choose another name", name)
-			case len(at) > 0:
-				return fmt.Errorf("%q of the fleet has the address %s, which is next: add %s with 'laneway join', or choose its address with 'laneway cert sign'",
-					at[0].Current.Name, hosts[name], name)
-			}
-		}
-		return nil
-	})
-}
 
 // Revocation is the outcome of Revoke.
 type Revocation struct {
@@ -89,55 +67,62 @@ func (a Admin) revoke(tx *store.Tx, h *store.Host, r *Revocation) error {
 	return tx.PutHost(h)
 }
 
-// sign runs f on a host once an authority has caught up. Before that, the database may not know that the host is revoked.
-func (a Admin) sign(ctx context.Context, host string, f func(*store.Trust, *store.Host) error) (h *store.Host, head int64, err error) {
-	if err := a.AwaitSigning(ctx); err != nil {
-		return nil, 0, err
-	}
-	head, err = a.update(ctx, func(tx *store.Tx) error {
+// sign runs f on each key of a machine, as a Grant, and returns the key in use. f is told whether it has that one.
+func (a Admin) sign(ctx context.Context, host string, f func(trust *store.Trust, h *store.Host, inUse bool) error) (h *store.Host, head int64, err error) {
+	head, err = a.Grant(ctx, func(tx *store.Tx) error {
 		trust, err := tx.Trust()
 		if err != nil {
 			return err
 		}
-		if h, err = findLive(tx, host); err != nil {
+		keys, err := findKeys(tx, host)
+		if err != nil {
 			return err
 		}
-		if err := f(trust, h); err != nil {
-			return fmt.Errorf("%s: %w", describe(h), err)
+		h = keys[len(keys)-1]
+		for _, key := range keys {
+			if err := f(trust, key, key == h); err != nil {
+				return fmt.Errorf("%s: %w", describe(key), err)
+			}
+			if err := tx.PutHost(key); err != nil {
+				return err
+			}
 		}
-		return tx.PutHost(h)
+		return nil
 	})
 	return h, head, err
 }
 
-// SetGroups gives a host a certificate with other groups, and blocks its earlier ones that have a group which it loses.
+// SetGroups gives a machine a certificate with other groups. Those of all its keys that have a group which it loses are then blocked.
 func (a Admin) SetGroups(ctx context.Context, keys *keyring.Keyring, host string, groups []string) (*store.Host, int64, error) {
-	return a.sign(ctx, host, func(trust *store.Trust, h *store.Host) error {
-		for i, earlier := range h.Issued {
+	return a.sign(ctx, host, func(trust *store.Trust, h *store.Host, inUse bool) error {
+		if h.SetGrant(groups, a.Now()); !inUse && h.Membership == nil {
+			return nil
+		}
+		for i, earlier := range h.Issued { // for good, as they have a successor
 			h.Issued[i].Blocked = earlier.Blocked || slices.ContainsFunc(earlier.Groups, func(g string) bool { return !slices.Contains(groups, g) })
 		}
 		if slices.Equal(h.Current.Groups, groups) {
+			h.Source, h.Changed = store.Chosen, a.later(h.Changed)
 			return nil
 		}
 		return keys.Reissue(trust, h, a.Now(), func(subject *cert.TBSCertificate) { subject.Groups = groups })
 	})
 }
 
-// Current returns a host with the certificate that it should have. It first renews one that is past half its life or another CA is signing.
+// Current returns a host with the certificates that it should have. It first renews them if one is past half its life or another CA is signing.
 func (a Admin) Current(ctx context.Context, keys *keyring.Keyring, host string) (*store.Host, error) {
-	h, _, err := a.sign(ctx, host, func(trust *store.Trust, h *store.Host) error {
+	h, _, err := a.sign(ctx, host, func(trust *store.Trust, h *store.Host, inUse bool) error {
 		signing := trust.In(store.CASigning)
 		ca, err := signing.Cert()
 		if err != nil {
 			return err
 		}
-		certs, err := h.Certs()
-		if err != nil {
-			return err
+		due := func(c cert.Certificate) bool {
+			return c.Issuer() != signing.Fingerprint || slices.ContainsFunc(c.Groups(), h.Denies) ||
+				c.NotAfter().Sub(a.Now()) < keyring.Lifetime(c)/2 && !keyring.EndsWith(c.NotAfter(), ca)
 		}
-		aging := h.Current.NotAfter.Sub(a.Now()) < keyring.Lifetime(certs[0])/2 && !keyring.EndsWith(h.Current.NotAfter, ca)
-		if !aging && h.Current.Issuer == signing.Fingerprint {
-			return nil
+		if certs, err := h.Certs(); err != nil || !inUse || !slices.ContainsFunc(certs, due) {
+			return err
 		}
 		return keys.Renew(trust, h, a.Now())
 	})

@@ -79,7 +79,7 @@ func (c *census) read(tx *store.Tx) (err error) {
 	if c.authorities, err = tx.Authorities(); err != nil {
 		return err
 	}
-	if c.hosts, err = tx.Hosts(); err != nil {
+	if c.hosts, err = tx.HostsInUse(); err != nil {
 		return err
 	}
 	c.reports, err = tx.Reports(time.Now())

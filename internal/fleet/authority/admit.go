@@ -2,6 +2,7 @@ package authority
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	"net/netip"
@@ -20,31 +21,38 @@ import (
 func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from caller, j *protocol.Join) (*store.Host, error) {
 	hash := protocol.TokenHash(j.Secret)
 	h, err := tx.Host(from.id())
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case h != nil && h.ShutOut():
+	} else if h != nil && h.ShutOut() {
 		return nil, errRevoked
-	case h != nil && h.Membership != nil && h.Membership.Token == hash: // it has missed the reply
-		a.failures.count(from.addr.Addr())
-		return h, checkKeepsName(h, j)
 	}
 	token, err := tx.Token(hash)
 	if err != nil {
 		return nil, err
 	}
+	member := h != nil && h.Membership != nil
+	unfinished := member && j.Certificate == "" // its join is on record, but it never got the reply
+	if member && h.Membership.Token == hash && (!unfinished || token != nil && !token.Withdrawn) {
+		a.failures.count(from.addr.Addr())
+		return h, checkKeepsName(h, j)
+	}
 	if err := checkToken(token, a.Now()); err != nil {
 		return nil, err
 	}
-	if h == nil && j.Certificate == "" {
-		h, err = a.enrol(tx, trust, e, from, j, token)
-	} else {
+	switch {
+	case h == nil && j.Certificate == "":
+		h = &store.Host{ID: from.id()}
+		err = a.enrol(tx, h, trust, e, from, j, token)
+	case unfinished:
+		h.SetGrant(token.Groups, a.Now())
+		err = cmp.Or(checkKeepsAddress(h, token), a.enrol(tx, h, trust, e, from, j, token))
+	default:
 		h, err = a.adopt(tx, h, trust, e, from, j, token)
 	}
 	if err != nil {
 		return nil, err
 	}
-	h.Membership, h.Changed = &store.Membership{Token: hash, Lifetime: token.Lifetime, Ephemeral: token.Ephemeral}, a.Now().UTC()
+	h.Membership, h.Changed = &store.Membership{Token: hash, Lifetime: token.Lifetime, Ephemeral: token.Ephemeral}, store.Later(a.Now(), h.Changed)
 	token.Used++
 	if err := tx.PutToken(token); err != nil {
 		return nil, err
@@ -67,28 +75,32 @@ func checkToken(t *store.Token, now time.Time) error {
 	return forbid("token %s expired at %s: %s", t.ID(), t.Expires.UTC().Format(time.RFC3339), another)
 }
 
-// enrol gives a new key a name, an address and what its token grants.
-func (a *authority) enrol(tx *store.Tx, trust *store.Trust, e *edition, from caller, j *protocol.Join, token *store.Token) (*store.Host, error) {
+// enrol gives a key a name, an address and what its token grants. Of what another token gave it, only the address stays.
+func (a *authority) enrol(tx *store.Tx, h *store.Host, trust *store.Trust, e *edition, from caller, j *protocol.Join, token *store.Token) error {
 	if len(e.Rules.Lighthouses) == 0 {
-		return nil, protocol.Refuse(http.StatusConflict, "the fleet's rules name no lighthouse, so a new host would find no peer: add one with 'laneway fleet policy'")
+		return protocol.Refuse(http.StatusConflict, "the fleet's rules name no lighthouse, so a new host would find no peer: add one with 'laneway fleet policy'")
 	}
 	name, err := chooseName(tx, &e.Rules, token, j, from.id())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	addr, err := a.lease(tx, trust.Network, &e.Rules)
-	if err != nil {
-		return nil, err
+	subject := cert.TBSCertificate{Version: e.ca.Version(), Name: name, Groups: token.Groups, UnsafeNetworks: token.UnsafeNetworks, PublicKey: from.key}
+	if earlier, _ := h.Certs(); len(earlier) > 0 {
+		subject.Networks = earlier[0].Networks()[:1]
+	} else {
+		addr, err := a.lease(tx, trust.Network, &e.Rules)
+		if err != nil {
+			return err
+		}
+		subject.Networks = []netip.Prefix{netip.PrefixFrom(addr, trust.Network.Bits())}
 	}
-	h := &store.Host{ID: from.id()}
-	subject := cert.TBSCertificate{
-		Version: e.ca.Version(), Name: name, Networks: []netip.Prefix{netip.PrefixFrom(addr, trust.Network.Bits())},
-		Groups: token.Groups, UnsafeNetworks: token.UnsafeNetworks, PublicKey: from.key,
+	for i := range h.Issued {
+		h.Issued[i].Blocked = true
 	}
 	if err := a.Keys.Issue(trust, h, []cert.TBSCertificate{subject}, token.Lifetime, a.Now()); err != nil {
-		return nil, protocol.Refuse(http.StatusConflict, "%v", err)
+		return protocol.Refuse(http.StatusConflict, "%v", err)
 	}
-	return h, nil
+	return nil
 }
 
 // lease finds the highest free address. "laneway init" gives out the lowest, and knows nothing of the database.
@@ -126,32 +138,29 @@ func (a *authority) adopt(tx *store.Tx, h *store.Host, trust *store.Trust, e *ed
 	if h == nil || h.Membership == nil {
 		certs, err := a.verify(trust, from, j.Certificate)
 		if err == nil && h == nil {
-			h, err = newcomer(tx, from, certs)
+			h, err = newcomer(tx, certs)
 		}
 		if err != nil {
 			return nil, err
 		}
-		h.Learn(certs)
-		if slices.ContainsFunc(certs, e.Blocks) {
-			return nil, forbid("this host's certificate is on the blocklist")
+		if slices.ContainsFunc(certs, e.Blocks) || slices.ContainsFunc(certs, h.Blocks) {
+			return nil, forbid("this host's certificate is on the blocklist, or has a group that the host has lost")
 		}
-		// The directory may have the host's two versions in two files, and not show that they are used together.
-		if slices.ContainsFunc(certs, func(c cert.Certificate) bool { return pki.Fingerprint(c) == h.Current.Fingerprint }) && store.SameGrant(certs) {
-			h.Assign(certs, a.Now())
-		}
+		h.Adopt(certs, a.Now())
 	}
-	if _, err := grantsName(token, h.Current.Name); err != nil {
-		return nil, err
-	}
+	return h, cmp.Or(checkFits(token, h.Current.Name), checkKeepsAddress(h, token), checkKeepsName(h, j))
+}
+
+func checkKeepsAddress(h *store.Host, token *store.Token) error {
 	if token.Ephemeral && !h.Ephemeral() {
-		return nil, forbid("%q is in the network already, and an ephemeral token would have its address given away: use one without --ephemeral", h.Current.Name)
+		return forbid("%q is in the network already, and an ephemeral token would have its address given away: use one without --ephemeral", h.Current.Name)
 	}
-	return h, checkKeepsName(h, j)
+	return nil
 }
 
 // newcomer returns an empty row for a key that is not on record. No revoked host's address is leased
 // again, so a certificate that has one is taken for an earlier one of that machine.
-func newcomer(tx *store.Tx, from caller, certs []cert.Certificate) (*store.Host, error) {
+func newcomer(tx *store.Tx, certs []cert.Certificate) (*store.Host, error) {
 	for _, c := range certs {
 		for _, network := range c.Networks() {
 			holders, err := tx.HostsAt(network.Addr())
@@ -163,7 +172,7 @@ func newcomer(tx *store.Tx, from caller, certs []cert.Certificate) (*store.Host,
 			}
 		}
 	}
-	return &store.Host{ID: from.id()}, nil
+	return tx.HostFor(certs[0])
 }
 
 func checkKeepsName(h *store.Host, j *protocol.Join) error {
@@ -217,18 +226,19 @@ func (a *authority) learn(ctx context.Context, known *store.Host, from caller, t
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(certs, (&policy.Policy{Blocklist: blocklist}).Blocks) {
+		listed := &policy.Policy{Blocklist: blocklist} // Learn judges those that are on record
+		if slices.ContainsFunc(certs, func(c cert.Certificate) bool { return listed.Blocks(c) && (h == nil || h.Find(c) == nil) }) {
 			if h == nil {
 				return errRevoked
 			}
 			return nil
 		}
 		if h == nil {
-			if h, err = newcomer(tx, from, certs); err != nil {
+			if h, err = newcomer(tx, certs); err != nil {
 				return err
 			}
 		}
-		h.Learn(certs)
+		h.Learn(certs, a.Now())
 		return tx.PutHost(h)
 	})
 	return h, err

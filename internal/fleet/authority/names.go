@@ -22,40 +22,40 @@ func chooseName(tx *store.Tx, rules *policy.Rules, token *store.Token, j *protoc
 		name = cmp.Or(name, token.Name)
 	}
 	if name != "" {
-		return name, checkName(tx, rules, token, name)
+		return name, checkName(tx, rules, token, name, hostID)
 	}
-	err := checkName(tx, rules, token, j.Hostname)
-	if unique := j.Hostname + "-" + hostID[len(hostID)-8:]; protocol.IsFinal(err) && checkName(tx, rules, token, unique) == nil {
+	err := checkName(tx, rules, token, j.Hostname, hostID)
+	if unique := j.Hostname + "-" + hostID[len(hostID)-8:]; protocol.IsFinal(err) && checkName(tx, rules, token, unique, hostID) == nil {
 		return unique, nil
 	}
 	return j.Hostname, err
 }
 
 // checkName refuses a name that is in use. Firewall rules can admit a host by its name, so one that
-// the shared rules mention, or that a revoked host had, needs a token which grants it.
-func checkName(tx *store.Tx, rules *policy.Rules, token *store.Token, name string) error {
+// the shared rules mention, or that a revoked host had, needs a token made for that very name. A pattern only limits a token.
+func checkName(tx *store.Tx, rules *policy.Rules, token *store.Token, name, hostID string) error {
 	if err := pki.CheckName(name); err != nil {
 		return protocol.Refuse(http.StatusBadRequest, "%v", err)
 	}
 	if _, err := netip.ParseAddr(name); err == nil { // which commands would take for another host
 		return protocol.Refuse(http.StatusBadRequest, "%q cannot be a host's name, as it is an address", name)
 	}
-	granted, err := grantsName(token, name)
-	if err != nil {
+	if err := checkFits(token, name); err != nil {
 		return forbid("%v: pass --name", err)
 	}
 	holders, err := tx.HostsNamed(name)
 	if err != nil {
 		return err
 	}
+	holders = slices.DeleteFunc(holders, func(h *store.Host) bool { return h.ID == hostID })
 	if i := slices.IndexFunc(holders, func(h *store.Host) bool { return !h.ShutOut() || h.Ephemeral() }); i >= 0 {
 		return protocol.Refuse(http.StatusConflict, "the name %s is taken, by the host at %s", name, holders[i].Current.Addrs[0])
 	}
-	if !granted && (len(holders) > 0 || mentions(rules, name)) {
-		return forbid("the name %s is in the shared rules, or was a revoked host's: it needs a token made with --name %[1]s", name)
-	}
 	if token.Name == name {
 		return nil
+	}
+	if len(holders) > 0 || mentions(rules, name) {
+		return forbid("the name %s is in the shared rules, or was a revoked host's: it needs a token made with --name %[1]s", name)
 	}
 	return checkDistinctInDNS(tx, name)
 }
@@ -75,13 +75,13 @@ func checkDistinctInDNS(tx *store.Tx, name string) error {
 	return err
 }
 
-// grantsName reports whether a token expressly grants a name, and fails if it is for other names.
-func grantsName(token *store.Token, name string) (bool, error) {
-	granted, _ := path.Match(token.Name, name) // the pattern was checked as the token was made
-	if token.Name != "" && !granted {
-		return false, forbid("token %s is for hosts named %s, and not for %s", token.ID(), token.Name, name)
+// checkFits fails if a token is for other names.
+func checkFits(token *store.Token, name string) error {
+	fits, _ := path.Match(token.Name, name) // the pattern was checked as the token was made
+	if token.Name != "" && !fits {
+		return forbid("token %s is for hosts named %s, and not for %s", token.ID(), token.Name, name)
 	}
-	return granted, nil
+	return nil
 }
 
 func mentions(rules *policy.Rules, name string) bool {

@@ -6,20 +6,26 @@ import (
 	"slices"
 	"time"
 
+	"github.com/slackhq/nebula/cert"
+
 	"laneway/internal/fleet/keyring"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
 )
 
-// renewalIsDue is true from about half of a certificate's life. The jitter of a tenth parts the hosts that joined together.
+// renewalIsDue is true from about half of either certificate's life. The jitter of a tenth parts the hosts that joined together.
 func renewalIsDue(h *store.Host, e *edition, now time.Time) bool {
 	if h.Membership == nil || h.ShutOut() {
 		return false
 	}
 	lifetime := h.Membership.Lifetime
 	jitter := lifetime / 10_000 * time.Duration(crc32.ChecksumIEEE([]byte(h.Current.Fingerprint))%1000)
-	left := h.Current.NotAfter.Sub(now) - protocol.PollTime // by the host's next request
-	return h.Current.Issuer != e.caFingerprint || left < lifetime/20*9+jitter && !keyring.EndsWith(h.Current.NotAfter, e.ca)
+	certs, err := h.Certs() // and the renewal then reports the error
+	return err != nil || slices.ContainsFunc(certs, func(c cert.Certificate) bool {
+		left := c.NotAfter().Sub(now) - protocol.PollTime // by the host's next request
+		return c.Issuer() != e.caFingerprint || slices.ContainsFunc(c.Groups(), h.Denies) ||
+			left < lifetime/20*9+jitter && !keyring.EndsWith(c.NotAfter(), e.ca)
+	})
 }
 
 // refresh brings the row of a waiting host up to date with an edition. It reads the database only if
@@ -27,7 +33,11 @@ func renewalIsDue(h *store.Host, e *edition, now time.Time) bool {
 func (a *authority) refresh(ctx context.Context, h *store.Host, e *edition) (*store.Host, error) {
 	reread := func(tx *store.Tx) (*store.Host, error) { return liveHost(tx, h.ID) }
 	if _, blocked := slices.BinarySearch(e.Blocklist, h.Current.Fingerprint); blocked {
-		return store.Read(ctx, a.Store, reread)
+		fresh, err := store.Read(ctx, a.Store, reread)
+		if err != nil {
+			return nil, err
+		}
+		h = fresh
 	}
 	if !renewalIsDue(h, e, a.Now()) {
 		return h, nil

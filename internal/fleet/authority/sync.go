@@ -99,7 +99,7 @@ func (a *authority) syncInRound(ctx context.Context, r *syncRequest) (*protocol.
 }
 
 func (a *authority) recognise(ctx context.Context, r *syncRequest) (err error) {
-	if r.host == nil || slices.ContainsFunc(r.certs, func(c cert.Certificate) bool { return r.host.Find(c) == nil }) {
+	if r.host == nil || r.host.Lacks(r.certs) {
 		if r.host, err = a.learn(ctx, r.host, r.from, r.Certificate); err != nil {
 			return err
 		}

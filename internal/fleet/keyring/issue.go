@@ -16,22 +16,28 @@ func (k *Keyring) Issue(trust *store.Trust, h *store.Host, subjects []cert.TBSCe
 	if err != nil {
 		return err
 	}
-	if !now.Add(lifetime).Before(signer.Cert.NotAfter()) {
-		lifetime = 0
-	}
 	certs := make([]cert.Certificate, len(subjects))
 	for i, subject := range subjects {
-		if certs[i], err = signer.Sign(subject, now, lifetime); err != nil {
-			return err
+		// Certificates count whole seconds and Ed25519 signs alike each time, so this could be one that is blocked.
+		for at := now; certs[i] == nil || h.Find(certs[i]) != nil; at = at.Add(time.Second) {
+			if !at.Add(lifetime).Before(signer.Cert.NotAfter()) {
+				lifetime = 0
+			}
+			if certs[i], err = signer.Sign(subject, at, lifetime); err != nil {
+				return err
+			}
 		}
 	}
-	h.Issued = slices.DeleteFunc(h.Issued, func(i store.Issued) bool { return now.After(i.Lapses()) })
-	h.Assign(certs, now)
+	h.Issued = slices.DeleteFunc(h.Issued, func(i store.Issued) bool { return now.After(i.Lapses()) && !i.Listed })
+	h.Assign(certs, now, store.Chosen)
 	return nil
 }
 
-// Renew signs a host's certificates again.
+// Renew signs a host's certificates again, without any group that it is denied.
 func (k *Keyring) Renew(trust *store.Trust, h *store.Host, now time.Time) error {
+	if h.Source != store.Chosen { // and a renewal chooses nothing
+		defer func() { h.Source = store.Seen }()
+	}
 	return k.Reissue(trust, h, now, func(*cert.TBSCertificate) {})
 }
 
@@ -50,6 +56,7 @@ func (k *Keyring) Reissue(trust *store.Trust, h *store.Host, now time.Time, chan
 			return err
 		}
 		subjects[i] = pki.Subject(c)
+		subjects[i].Groups = slices.DeleteFunc(slices.Clone(c.Groups()), h.Denies)
 		change(&subjects[i])
 		if EndsWith(c.NotAfter(), issuer) { // so it may have been cut short
 			c = issuer

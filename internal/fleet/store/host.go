@@ -18,6 +18,10 @@ type Host struct {
 	Certificate string `json:"certificate"`
 	// Current describes the last of those.
 	Current Issued `json:"current"`
+	// Source says how they came to be the host's.
+	Source Source `json:"source,omitempty"`
+	// Grant is nil until the host's groups are changed.
+	Grant *Grant `json:"grant,omitempty"`
 	// Issued has every certificate that is known for the key, until a renewal finds it expired.
 	Issued []Issued `json:"issued"`
 	// Membership is nil for a host that has not joined: the authority then renews nothing by itself.
@@ -28,6 +32,17 @@ type Host struct {
 	// Witness says that the host has stored the ledger, as a lighthouse.
 	Witness bool `json:"witness,omitempty"`
 }
+
+// Source says how much a host's certificate can be relied on to show what the operator wants.
+type Source string
+
+// The sources, weakest first.
+const (
+	Reserved Source = "reserved" // "init" has signed it, and may have failed to write its files
+	Recorded Source = "recorded" // it was signed once, and may never have been used
+	Seen     Source = ""         // the host or its file has it
+	Chosen   Source = "chosen"   // a token or a command of the fleet had it signed
+)
 
 // Membership is what a host keeps of its token.
 type Membership struct {
@@ -46,6 +61,8 @@ type Issued struct {
 	NotAfter    time.Time    `json:"not_after"`
 	// Blocked says that it is on the blocklist, even if its host is not revoked.
 	Blocked bool `json:"blocked,omitempty"`
+	// Listed says that the blocklist in the CA's directory names it. It is then kept past its expiry, so that the entry is judged only once.
+	Listed bool `json:"listed,omitempty"`
 }
 
 // Lapses is when even a host with a slow clock has stopped accepting the certificate.
@@ -78,8 +95,8 @@ func (h *Host) entry(fingerprints ...string) *Issued {
 	return nil
 }
 
-// record adds certificates to Issued, and reports whether any was new.
-func (h *Host) record(certs []cert.Certificate) (added bool) {
+// Record adds certificates to Issued, and reports whether any was new.
+func (h *Host) Record(certs ...cert.Certificate) (added bool) {
 	for _, c := range certs {
 		if h.Find(c) == nil {
 			h.Issued, added = append(h.Issued, describe(c)), true
@@ -89,41 +106,18 @@ func (h *Host) record(certs []cert.Certificate) (added bool) {
 }
 
 // Assign makes certs, which were signed at the given time, those that the host should be using.
-func (h *Host) Assign(certs []cert.Certificate, signed time.Time) {
+func (h *Host) Assign(certs []cert.Certificate, signed time.Time, source Source) {
 	certs = pki.ByVersion(certs)
-	h.record(certs)
-	h.Certificate, h.Current, h.Changed = pki.EncodeCerts(certs...), describe(certs[len(certs)-1]), signed.UTC()
+	h.Record(certs...)
+	h.Certificate, h.Current, h.Source, h.Changed = pki.EncodeCerts(certs...), describe(newest(certs)), source, Later(signed, h.Changed)
 }
 
-// Learn takes certificates that were signed elsewhere and are used together, and reports whether any was new.
-// They replace the host's only if they are later, so that an old one cannot undo a change of groups.
-// For the same reason, of two that grant different things only the later counts.
-func (h *Host) Learn(certs []cert.Certificate) bool {
-	if !h.record(certs) {
-		return false
+// Later returns the time of a change that must outrank an earlier one, whatever the clock says.
+func Later(now, than time.Time) time.Time {
+	if now.After(than) {
+		return now.UTC()
 	}
-	byBeginning := func(a, b cert.Certificate) int { return a.NotBefore().Compare(b.NotBefore()) }
-	begins := func(list []cert.Certificate) time.Time { return slices.MaxFunc(list, byBeginning).NotBefore() }
-	if !SameGrant(certs) {
-		certs = slices.SortedStableFunc(slices.Values(pki.ByVersion(certs)), byBeginning)[len(certs)-1:]
-	}
-	held, _ := h.Certs() // none for a new host
-	blocked := slices.ContainsFunc(certs, func(c cert.Certificate) bool { return h.Find(c).Blocked })
-	if len(held) == 0 || !blocked && begins(certs).After(begins(held)) {
-		h.Assign(certs, begins(certs))
-	}
-	return true
-}
-
-// SameGrant reports whether a host's one or two certificates agree in all but IPv6, which version 1 cannot hold.
-func SameGrant(certs []cert.Certificate) bool {
-	ipv4 := func(networks []netip.Prefix) []netip.Prefix {
-		return slices.DeleteFunc(slices.SortedFunc(slices.Values(networks), netip.Prefix.Compare), func(p netip.Prefix) bool { return p.Addr().Is6() })
-	}
-	groups := func(c cert.Certificate) []string { return slices.Sorted(slices.Values(c.Groups())) }
-	a, b := certs[0], certs[len(certs)-1]
-	return a.Name() == b.Name() && slices.Equal(groups(a), groups(b)) &&
-		slices.Equal(ipv4(a.Networks()), ipv4(b.Networks())) && slices.Equal(ipv4(a.UnsafeNetworks()), ipv4(b.UnsafeNetworks()))
+	return than.Add(time.Microsecond)
 }
 
 // ShutOut is also true if only the host's present certificate is blocked, since a renewal would undo that.
@@ -140,7 +134,10 @@ func (h *Host) Ephemeral() bool { return h.Membership != nil && h.Membership.Eph
 // merge adds what another copy of the row knows. Revocation is never undone.
 func (h *Host) merge(other *Host) {
 	if other.Changed.After(h.Changed) {
-		h.Certificate, h.Current, h.Changed = other.Certificate, other.Current, other.Changed
+		h.Certificate, h.Current, h.Source, h.Changed = other.Certificate, other.Current, other.Source, other.Changed
+	}
+	if other.Grant.outranks(h.Grant) {
+		h.Grant = other.Grant
 	}
 	if other.Membership != nil && (h.Membership == nil || h.Changed.Equal(other.Changed)) {
 		h.Membership = other.Membership

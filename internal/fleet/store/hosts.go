@@ -28,7 +28,20 @@ func (tx *Tx) HostsAt(addr netip.Addr) ([]*Host, error) {
 	return bodies[Host](tx, `SELECT body FROM hosts JOIN addresses ON host = id WHERE address = $1 ORDER BY seq`, addressKey(addr))
 }
 
-// Lighthouses returns the hosts that the rules name as such, but for revoked ones.
+// HostsAtAny is HostsAt for each address of a certificate.
+func (tx *Tx) HostsAtAny(networks []netip.Prefix) (all []*Host, err error) {
+	for _, network := range networks {
+		at, err := tx.HostsAt(network.Addr())
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, at...)
+	}
+	return all, nil
+}
+
+// Lighthouses returns the hosts that the rules name as such, but for revoked ones. Of several keys at one address
+// it returns the one in use, or while that has yet to store the ledger, the last that did.
 func (tx *Tx) Lighthouses() (all []*Host, err error) {
 	rules, err := tx.Rules()
 	if err != nil {
@@ -39,9 +52,16 @@ func (tx *Tx) Lighthouses() (all []*Host, err error) {
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, at...)
+		at = slices.DeleteFunc(at, (*Host).ShutOut)
+		if used := slices.DeleteFunc(slices.Clone(at), func(h *Host) bool { return !h.Witness }); len(used) > 0 {
+			at = used
+		}
+		if err := tx.SortByUse(at); err != nil {
+			return nil, err
+		}
+		all = append(all, at[max(0, len(at)-1):]...)
 	}
-	return slices.DeleteFunc(all, func(h *Host) bool { return h.ShutOut() }), nil
+	return all, nil
 }
 
 // A certificate's name may hold bytes that PostgreSQL refuses in text.
@@ -75,7 +95,7 @@ func (tx *Tx) PutHost(h *Host) error {
 		for _, addr := range c.Addrs {
 			exec(`INSERT INTO addresses VALUES ($1, $2) ON CONFLICT DO NOTHING`, addressKey(addr), h.ID)
 		}
-		if h.Revoked || c.Blocked {
+		if h.blocks(c) {
 			exec(`INSERT INTO blocked VALUES ($1, $2, $3)`, c.Fingerprint, c.Lapses().Unix(), h.ID)
 		}
 	}

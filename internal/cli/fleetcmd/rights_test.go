@@ -1,0 +1,283 @@
+package fleetcmd
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/protocol"
+	"laneway/internal/pki"
+)
+
+// asDesk returns the flags that sign the machine desk.
+func asDesk(more ...string) []string {
+	return append([]string{"--name", "desk", "--networks", "10.42.0.7/16"}, more...)
+}
+
+// nextSecond makes the next certificate begin later than the last.
+func nextSecond() { time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) }
+
+// put writes a file in the CA's directory as another tool would, and has the fleet read it.
+func (r *rig) put(name, text string) string {
+	r.t.Helper()
+	write(r.t, r.file(name), text)
+	r.run("status")
+	return text
+}
+
+// shows makes one request with a certificate, and returns the one that the host is then to use.
+func (r *rig) shows(a *applicant, certificate string) string {
+	r.t.Helper()
+	update, err := a.Sync(r.t.Context(), protocol.Sync{Certificate: certificate, Header: r.policy().Bytes[:policy.HeaderLen]})
+	if check(r.t, err); update.Certificate != "" {
+		return update.Certificate
+	}
+	return certificate
+}
+
+func (a *applicant) mustAdopt(t *testing.T, certificate string) string {
+	t.Helper()
+	joined, err := a.adopt(t, certificate)
+	check(t, err)
+	return joined.Certificate
+}
+
+func wantGroups(t *testing.T, certificate string, groups ...string) {
+	t.Helper()
+	if got := certIn(t, certificate).Groups(); !slices.Equal(got, groups) {
+		t.Errorf("the host has the groups %q, want %q", got, groups)
+	}
+}
+
+func TestNoOtherToolUndoesADemotion(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"member", "Nebula host", "new key"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t).serve()
+			a := r.applicant(r.token())
+			if first := r.put("desk.crt", r.signOffRecord(a, asDesk("--groups", "admin,artist")...)); kind == "member" {
+				a.mustAdopt(t, first)
+			}
+			r.run("groups", "desk", "artist")
+			if nextSecond(); kind == "new key" {
+				a = r.applicant(r.token())
+			}
+			again := r.put("desk.crt", r.signOffRecord(a, asDesk("--groups", "admin,artist")...))
+			if !r.policy().Blocks(certIn(t, again)) || r.row("desk").Revoked {
+				t.Errorf("the blocklist has %q, and the host is %+v", r.policy().Blocklist, r.row("desk"))
+			}
+			wantGroups(t, r.run("export", "desk"), "artist")
+		})
+	}
+}
+
+func TestAMemberGainsNothingByShowingACertificate(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	a := r.applicant(r.token())
+	own := a.mustAdopt(t, r.signOffRecord(a, asDesk("--groups", "artist,gpu")...))
+	nextSecond()
+	for _, more := range [][]string{{"--groups", "admin"}, {"--unsafe-networks", "192.168.7.0/24"}, {"--name", "vault"}} {
+		if got := r.shows(a, r.signOffRecord(a, asDesk(more...)...)); got != own {
+			t.Errorf("with %q it is to use %v", more, certIn(t, got))
+		}
+	}
+	wantGroups(t, r.shows(a, r.signOffRecord(a, asDesk("--groups", "artist")...)), "artist")
+}
+
+func TestAHostJoinsWithTheGroupsThatItHas(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ file, groups, duration string }{
+		"expired":       {"replaced.pem", "artist,admin", "1ns"},
+		"not installed": {"replaced.pem", "admin", "0"},
+		"stray file":    {"job.crt", "admin", "1h"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t).serve()
+			a := r.applicant(r.token())
+			own := r.signOffRecord(a, asDesk("--groups", "artist")...)
+			nextSecond()
+			write(t, r.file(c.file), r.signOffRecord(a, asDesk("--groups", c.groups, "--duration", c.duration)...))
+			wantGroups(t, r.shows(a, a.mustAdopt(t, r.put("desk.crt", own))), "artist")
+		})
+	}
+}
+
+func TestADemotionCoversEveryKeyOfTheMachine(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	token := r.token("--uses", "3")
+	var keys []*applicant
+	var certs []string
+	for i := range 3 {
+		keys = append(keys, r.applicant(token))
+		if certs = append(certs, r.put("desk.crt", r.signOffRecord(keys[i], asDesk("--groups", "admin")...))); i > 0 {
+			keys[i].mustAdopt(t, certs[i])
+		}
+	}
+	r.run("groups", "desk", "guest")
+	p := r.policy()
+	for i, c := range certs {
+		if !p.Blocks(certIn(t, c)) {
+			t.Errorf("key %d is still an admin's", i)
+		}
+	}
+	_, err := keys[0].adopt(t, certs[0])
+	wantError(t, err, "on the blocklist")
+	wantGroups(t, r.shows(keys[1], certs[1]), "guest")
+}
+
+func TestAGroupThatIsGivenBackRevokesNobody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	a := r.applicant(r.token())
+	old := r.signOffRecord(a, asDesk("--groups", "render,gpu", "--duration", "1h")...)
+	write(t, r.file("replaced.pem"), old)
+	write(t, r.file("blocklist.yml"), pki.Fingerprint(certIn(t, old)))
+	own := a.mustAdopt(t, r.put("desk.crt", r.signOffRecord(a, asDesk("--groups", "render")...)))
+	r.run("groups", "desk", "render,gpu")
+	for _, ahead := range []time.Duration{0, 60 * 24 * time.Hour} { // also once a renewal has found the listed one expired
+		r.ahead.Store(int64(ahead))
+		own = r.shows(a, own)
+		if r.put("notes.txt", ahead.String()); r.row("desk").Revoked {
+			t.Fatalf("after %v, another file has revoked the host", ahead)
+		}
+	}
+	wantGroups(t, own, "render", "gpu")
+}
+
+func TestChangesOfGroupsWithinOneSecondRevokeNobody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.add("desk")
+	f, err := open(r.command())
+	check(t, err)
+	defer f.Store.Close()
+	keys, _, err := f.keys()
+	check(t, err)
+	now := time.Now()
+	for _, groups := range []string{"render,gpu", "render", "render,gpu"} {
+		h, _, err := admin.Admin{Store: f.Store, Now: func() time.Time { return now }}.SetGroups(t.Context(), keys, "desk", strings.Split(groups, ","))
+		if check(t, err); h.ShutOut() {
+			t.Fatalf("the groups %s shut the host out", groups)
+		}
+	}
+}
+
+func TestAJoinThatFailedLeavesNoRights(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	wrong := r.token("--groups", "admin", "--name", "vault", "--unsafe-networks", "192.168.7.0/24")
+	a := r.applicant(wrong)
+	unread, err := a.join(t.Context(), "")
+	check(t, err)
+	r.run("token", "withdraw", wrong)
+	_, err = a.join(t.Context(), "")
+	wantError(t, err, "has been withdrawn")
+
+	a.token = r.applicant(r.token("--groups", "guest")).token
+	joined, err := a.join(t.Context(), "laptop")
+	check(t, err)
+	wantGroups(t, joined.Certificate, "guest")
+	if c, p := certIn(t, joined.Certificate), r.policy(); c.Name() != "laptop" || len(c.UnsafeNetworks()) > 0 || p.Blocks(c) || !p.Blocks(certIn(t, unread.Certificate)) {
+		t.Errorf("it has %v, and the blocklist %q", c, p.Blocklist)
+	}
+}
+
+func TestTheVersionThatEndsFirstTimesTheRenewal(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	a := r.applicant(r.token())
+	both := a.mustAdopt(t, r.signOffRecord(a, asDesk("--version", "1", "--duration", "1h")...)+r.signOffRecord(a, asDesk()...))
+	certs, err := pki.ParseCerts([]byte(r.shows(a, both)))
+	if check(t, err); len(certs) != 2 || time.Until(certs[0].NotAfter()) < 2*time.Hour {
+		t.Errorf("it has %v", certs)
+	}
+}
+
+func TestAPatternGrantsNoGuardedName(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.add("render-lost")
+	r.run("revoke", "render-lost")
+	r.run("policy", r.rules("inbound: []", "inbound: [{proto: tcp, port: 22, host: render-master}]"))
+	token := r.token("--name", "render-*")
+	for _, name := range []string{"render-lost", "render-master"} {
+		wantError(t, r.newHost().tryJoin(token, "--name", name), "needs a token made with --name "+name)
+	}
+	r.newHost().join(token, "--name", "render-1")
+}
+
+func TestAMachineWithSeveralKeysIsOneHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.lighthouse()
+	token := r.token()
+	r.put("replaced.pem", r.signOffRecord(r.applicant(token), asDesk("--duration", "1ns")...))
+	r.put("earlier.crt", r.signOffRecord(r.applicant(token), asDesk()...))
+	a := r.applicant(token)
+	a.mustAdopt(t, r.signOffRecord(a, asDesk()...))
+	if hosts := r.status().Hosts; len(hosts) != 2 || !hosts[0].Joined {
+		t.Errorf("the hosts are %+v", hosts)
+	}
+	if out := r.run("policy", r.rules("relays:", "relays: []")); strings.Contains(out, "Not joined") {
+		t.Errorf("an earlier key counts as a host:\n%s", out)
+	}
+}
+
+func TestARestoreDoesNotWaitForALighthousesEarlierKey(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	old, north := r.lighthouse(), r.fromInit("north")
+	r.sign("--name", "north", "--networks", "10.42.0.1/16", "--out-crt", north.file("crt"), "--out-key", north.file("key"))
+	write(t, north.file("rekeyed.yml"), "pki: {cert: "+north.file("crt")+", key: "+north.file("key")+"}")
+	north.join(r.token())
+	old.stop()
+	north.launch()
+	r.add("before")
+	backup := r.backUp()
+	r.stop()
+	r.dir = backup
+	r.serve().newHost().join(r.token(), "--timeout", patience.String())
+}
+
+func TestExportHasBothVersionsFromTwoFiles(t *testing.T) {
+	t.Parallel()
+	for _, files := range [][2]string{{"desk.crt", "desk-v2.crt"}, {"desk-v1.crt", "desk.crt"}} { // in either order
+		r := newRig(t).serve()
+		a := r.applicant(r.token())
+		write(t, r.file(files[0]), r.signOffRecord(a, asDesk("--version", "1")...))
+		nextSecond()
+		write(t, r.file(files[1]), r.signOffRecord(a, asDesk()...))
+		certs, _ := pki.ParseCerts([]byte(r.run("export", "desk")))
+		if certs = slices.DeleteFunc(certs, cert.Certificate.IsCA); len(certs) != 2 {
+			t.Errorf("from %q it has %d certificates", files, len(certs))
+		}
+	}
+}
+
+func TestAChangeOfGroupsThatARestoreHasLostRevokesNobody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	desk := r.add("desk", "--groups", "admin")
+	backup := r.backUp()
+	r.run("groups", "desk", "render")
+	desk.renew(0)
+	r.stop()
+	check(t, os.RemoveAll(r.dir))
+	r.dir = backup
+	r.serveTrusting(true)
+	desk.launch()
+	desk.await("back with its group", func() bool {
+		row := r.row("desk")
+		return row.Online && slices.Equal(row.Groups, []string{"render"})
+	})
+}

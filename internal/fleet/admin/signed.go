@@ -1,0 +1,151 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/fleet/store"
+	"laneway/internal/pki"
+)
+
+// Hosts returns every key on record by its ID.
+func (a Admin) Hosts(ctx context.Context) (map[string]*store.Host, error) {
+	all, err := store.Read(ctx, a.Store, (*store.Tx).Hosts)
+	byID := make(map[string]*store.Host, len(all))
+	for _, h := range all {
+		byID[h.ID] = h
+	}
+	return byID, err
+}
+
+// record runs f, in one Grant, on the row of each set of certificates that a command has signed with the directory's CA.
+func (a Admin) record(ctx context.Context, sets [][]cert.Certificate, f func(*store.Tx, *store.Host, []cert.Certificate) error) error {
+	if len(sets) == 0 {
+		return nil
+	}
+	_, err := a.Grant(ctx, func(tx *store.Tx) error { return updateEach(tx, sets, f) })
+	return err
+}
+
+func updateEach(tx *store.Tx, sets [][]cert.Certificate, f func(*store.Tx, *store.Host, []cert.Certificate) error) error {
+	trust, err := tx.Trust()
+	if err != nil {
+		return err
+	}
+	for _, certs := range sets {
+		if ca, _, err := trust.Issuer(certs[0]); err != nil { // another network's CA may share the directory
+			continue
+		} else if ca.State == store.CARetired {
+			return errors.New("the fleet has retired this CA: sign with the ca.crt and ca.key that its authority writes")
+		}
+		h, err := tx.HostFor(certs[0])
+		if err != nil {
+			return err
+		}
+		if err := f(tx, h, certs); err != nil {
+			return err
+		}
+		if err := tx.PutHost(h); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func singly(certs []cert.Certificate) [][]cert.Certificate {
+	return slices.Collect(slices.Chunk(certs, 1))
+}
+
+// Reserve records the new hosts of "init". It fails if a host that is not revoked has one of their names, or any has one of their
+// addresses. Until Deliver, the same machine can be reserved again, so that a run which has failed can be repeated.
+func (a Admin) Reserve(ctx context.Context, certs []cert.Certificate) error {
+	return a.record(ctx, singly(certs), func(tx *store.Tx, h *store.Host, certs []cert.Certificate) error {
+		machine := store.MachineOf(certs[0])
+		named, at, err := holders(tx, certs[0], func(other *store.Host) bool { return other.Source == store.Reserved && other.Machine() == machine })
+		switch {
+		case err != nil:
+			return err
+		case slices.ContainsFunc(named, func(other *store.Host) bool { return !other.ShutOut() }):
+			return fmt.Errorf("a host of the fleet has the name %s: revoke that one first, or choose another name", machine.Name)
+		case len(at) > 0:
+			return fmt.Errorf("%q of the fleet has just been given the address %s: run this again", at[0].Current.Name, machine.Addr)
+		}
+		h.Assign(certs, a.Now(), store.Reserved)
+		return nil
+	})
+}
+
+// Deliver notes that the files of reserved hosts have been written.
+func (a Admin) Deliver(ctx context.Context, certs []cert.Certificate) error {
+	return a.record(ctx, singly(certs), func(_ *store.Tx, h *store.Host, certs []cert.Certificate) error {
+		h.Learn(certs, a.Now())
+		return nil
+	})
+}
+
+// holders returns the hosts that have a certificate's name, and those that have one of its addresses, but for some.
+func holders(tx *store.Tx, c cert.Certificate, except func(*store.Host) bool) (named, at []*store.Host, err error) {
+	named, namedErr := tx.HostsNamed(c.Name())
+	at, atErr := tx.HostsAtAny(c.Networks())
+	return slices.DeleteFunc(named, except), slices.DeleteFunc(at, except), errors.Join(namedErr, atErr)
+}
+
+// Assign makes the certificates of "cert sign" those of their key, and returns what the operator should be warned of.
+func (a Admin) Assign(ctx context.Context, certs []cert.Certificate) (warnings []string, err error) {
+	err = a.record(ctx, [][]cert.Certificate{certs}, func(tx *store.Tx, h *store.Host, certs []cert.Certificate) (err error) {
+		c := certs[len(certs)-1]
+		if h.Certificate != "" && h.ShutOut() {
+			return fmt.Errorf("the key of %s has been revoked: sign a new one", describe(h))
+		}
+		if warnings, err = a.checkClashes(tx, h.ID, c); err != nil {
+			return err
+		}
+		if h.Membership != nil {
+			warnings = append(warnings, fmt.Sprintf("%s has joined the fleet, which will send it this certificate and keep renewing what that says", describe(h)))
+		}
+		if h.Choose(certs, a.Now()); slices.ContainsFunc(certs, h.Blocks) {
+			return errors.New("this very certificate has been signed before, and is blocked: choose another --duration")
+		}
+		return nil
+	})
+	return warnings, err
+}
+
+// checkClashes refuses the name or address of another machine that has joined, and warns of one that has not, which may be gone.
+func (a Admin) checkClashes(tx *store.Tx, id string, c cert.Certificate) (warnings []string, err error) {
+	named, at, err := holders(tx, c, func(other *store.Host) bool {
+		return other.ID == id || other.Machine() == store.MachineOf(c) || other.ShutOut() || other.Membership == nil && a.Now().After(other.Current.NotAfter)
+	})
+	for _, other := range slices.Concat(named, at) {
+		if !strings.EqualFold(other.Current.Name, c.Name()) &&
+			!slices.ContainsFunc(c.Networks(), func(n netip.Prefix) bool { return slices.Contains(other.Current.Addrs, n.Addr()) }) {
+			continue // it has been moved on
+		}
+		if other.Membership != nil {
+			return nil, fmt.Errorf("that name or address belongs to %s, which has joined the fleet: choose another, or revoke that host first", describe(other))
+		}
+		warnings = append(warnings, fmt.Sprintf("the fleet also has %s: revoke it if it is gone", describe(other)))
+	}
+	return slices.Compact(warnings), err
+}
+
+// RecordRenewed records the certificates of "cert renew". A renewal changes no host's rights, since its file may be out of date.
+func (a Admin) RecordRenewed(ctx context.Context, certs []cert.Certificate) error {
+	return a.record(ctx, singly(certs), func(_ *store.Tx, h *store.Host, certs []cert.Certificate) error {
+		c := certs[0]
+		if h.Blocks(c) {
+			return fmt.Errorf("the fleet has revoked %q, or taken one of its groups: leave its file out", c.Name())
+		}
+		held, _ := h.Certs() // none for a new host
+		if h.Record(c); len(held) == 0 || h.Membership == nil && pki.SameRights(c, held[len(held)-1]) {
+			h.Assign(h.WithPartner(certs, a.Now()), a.Now(), h.Source)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,172 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/pki"
+)
+
+// Grant is the most that any certificate of a key may have. Only a token or a command writes it.
+type Grant struct {
+	Groups  []string  `json:"groups"`
+	Changed time.Time `json:"changed"`
+}
+
+// SetGrant replaces the host's Grant.
+func (h *Host) SetGrant(groups []string, now time.Time) {
+	if h.Grant != nil {
+		now = Later(now, h.Grant.Changed)
+	}
+	h.Grant = &Grant{groups, now.UTC()}
+}
+
+// managed reports whether the fleet decides the host's rights. Until then, the certificate in use does.
+func (h *Host) managed() bool { return h.Grant != nil || h.Membership != nil }
+
+// Denies reports whether the host may not have a group. One that is not managed may have any but those that it has lost.
+func (h *Host) Denies(group string) bool {
+	if h.Grant != nil {
+		return !slices.Contains(h.Grant.Groups, group)
+	}
+	lost := func(i Issued) bool { return i.Blocked && slices.Contains(i.Groups, group) }
+	return !slices.Contains(h.Current.Groups, group) && (h.Membership != nil || slices.ContainsFunc(h.Issued, lost))
+}
+
+// blocks reports whether one of the host's certificates belongs on the blocklist. What follows from the host's groups
+// is not stored, so an old copy of the row does no lasting harm to a certificate that a later command gave.
+func (h *Host) blocks(i Issued) bool {
+	return h.Revoked || i.Blocked || slices.ContainsFunc(i.Groups, h.Denies)
+}
+
+// Blocks reports whether a certificate of the host's key is on the blocklist, or would be once it is on record.
+func (h *Host) Blocks(c cert.Certificate) bool {
+	if i := h.Find(c); i != nil {
+		return h.blocks(*i)
+	}
+	return h.blocks(describe(c))
+}
+
+// Learn takes one or two certificates that another tool has signed, and that a host or its file has in use.
+// They are all recorded, and may replace earlier ones, but they never widen the rights of a managed host.
+func (h *Host) Learn(certs []cert.Certificate, now time.Time) {
+	isNew := h.Record(certs...)
+	certs = inForce(certs)
+	held, _ := h.Certs()
+	if len(held) == 0 {
+		h.Assign(certs, begins(certs), Seen)
+		return
+	}
+	if h.succeededBy(certs) {
+		h.Assign(certs, begins(certs), Seen)
+		h.SetGrant(h.Current.Groups, begins(certs))
+		return
+	}
+	if slices.ContainsFunc(certs, h.Blocks) {
+		return
+	}
+	if h.Source == Reserved || h.Source == Recorded {
+		h.Assign(certs, begins(certs), Seen)
+		return
+	}
+	if !isNew && (h.managed() || h.Source == Chosen) || h.managed() && !covers(held, certs) {
+		return
+	}
+	replaces := begins(certs).After(begins(held))
+	if expired(certs, now) != expired(held, now) {
+		replaces = expired(held, now) && (replaces || covers(held, certs))
+	}
+	if both := h.WithPartner(certs, now); replaces || len(both) > len(held) && len(certs) == 1 {
+		h.Assign(both, begins(both), Seen)
+	}
+}
+
+// Choose takes the certificates that an operator has signed with "cert sign". They end the other groups only of a host that will
+// be sent them and can use them at once. Any other would be cut off until somebody installs them.
+func (h *Host) Choose(certs []cert.Certificate, now time.Time) {
+	c := newest(certs)
+	switch {
+	case h.Membership != nil && slices.Equal(describe(c).Addrs, h.Current.Addrs):
+		h.SetGrant(c.Groups(), now)
+	case h.managed():
+		groups := slices.Clone(c.Groups())
+		for _, i := range h.Issued {
+			groups = append(groups, slices.DeleteFunc(slices.Clone(i.Groups), h.Denies)...)
+		}
+		slices.Sort(groups)
+		h.SetGrant(slices.Compact(groups), now)
+	}
+	h.Assign(h.WithPartner(certs, now), now, Chosen)
+}
+
+// Lacks reports whether Learn would gain anything from the certificates that a host shows.
+func (h *Host) Lacks(certs []cert.Certificate) bool {
+	return slices.ContainsFunc(certs, func(c cert.Certificate) bool { return h.Find(c) == nil }) || h.succeededBy(certs)
+}
+
+// succeededBy reports whether certs come from a change of groups that a restored database has lost: a policy that
+// was handed back blocks the certificate on record, and not these later ones, as a revocation would.
+func (h *Host) succeededBy(certs []cert.Certificate) bool {
+	if h.Revoked || !h.ShutOut() {
+		return false
+	}
+	held, err := h.Certs()
+	return err == nil && !begins(certs).Before(begins(held)) && !covers(pki.ByVersion(certs), held) &&
+		!slices.ContainsFunc(certs, func(c cert.Certificate) bool { i := h.Find(c); return i != nil && i.Blocked })
+}
+
+// Adopt takes the sound certificates that a host shows as it joins. They stay in force, unless the operator has since
+// signed one with fewer rights, or has chosen others with a command.
+func (h *Host) Adopt(shown []cert.Certificate, now time.Time) {
+	h.Learn(shown, now)
+	shown = inForce(shown)
+	held, _ := h.Certs()
+	chosen := h.Source == Chosen && (h.Grant != nil || !expired(held, now))
+	narrowed := covers(shown, held) && !begins(shown).After(begins(held))
+	if pki.SameRights(newest(shown), newest(held)) || !chosen && !narrowed {
+		h.Assign(shown, now, Seen)
+	}
+}
+
+// WithPartner returns certs, and with a single one the host's other version, if the two can be used together.
+func (h *Host) WithPartner(certs []cert.Certificate, now time.Time) []cert.Certificate {
+	held, _ := h.Certs() // none for a new host
+	for _, other := range held {
+		pair := []cert.Certificate{certs[0], other}
+		if len(certs) == 1 && other.Version() != certs[0].Version() && pki.SameRights(other, certs[0]) &&
+			other.Issuer() == certs[0].Issuer() && !expired(pair, now) && !h.Blocks(other) {
+			return pki.ByVersion(pair)
+		}
+	}
+	return certs
+}
+
+// inForce returns a host's certificates by version. Of two that grant different things, only the later counts.
+func inForce(certs []cert.Certificate) []cert.Certificate {
+	if certs = pki.ByVersion(certs); pki.SameRights(certs[0], newest(certs)) {
+		return certs
+	}
+	return slices.SortedStableFunc(slices.Values(certs), byBeginning)[len(certs)-1:]
+}
+
+// newest returns the highest version, which has all the networks.
+func newest(byVersion []cert.Certificate) cert.Certificate { return byVersion[len(byVersion)-1] }
+
+// covers reports whether b grants nothing that a does not, in IPv6 either.
+func covers(a, b []cert.Certificate) bool {
+	have, want := newest(a), newest(b)
+	return pki.Covers(have, want) && (have.Version() != cert.Version1 ||
+		!slices.ContainsFunc(slices.Concat(want.Networks(), want.UnsafeNetworks()), pki.IsIPv6))
+}
+
+func byBeginning(a, b cert.Certificate) int { return a.NotBefore().Compare(b.NotBefore()) }
+
+func begins(certs []cert.Certificate) time.Time {
+	return slices.MaxFunc(certs, byBeginning).NotBefore()
+}
+
+func expired(certs []cert.Certificate, now time.Time) bool {
+	return slices.ContainsFunc(certs, func(c cert.Certificate) bool { return now.After(c.NotAfter()) })
+}

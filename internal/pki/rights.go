@@ -1,0 +1,33 @@
+package pki
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/slackhq/nebula/cert"
+)
+
+// Covers reports whether c has the name of other, and all its groups and networks.
+// A version 1 certificate needs no IPv6, which its version 2 partner carries.
+func Covers(c, other cert.Certificate) bool {
+	hasNetworks := func(have, want []netip.Prefix) bool {
+		if c.Version() == cert.Version1 {
+			want = slices.DeleteFunc(slices.Clone(want), IsIPv6)
+		}
+		return hasAll(have, want)
+	}
+	return c.Name() == other.Name() && hasAll(c.Groups(), other.Groups()) &&
+		hasNetworks(c.Networks(), other.Networks()) && hasNetworks(c.UnsafeNetworks(), other.UnsafeNetworks())
+}
+
+// SameRights reports whether two certificates cover each other, and have the same first address.
+func SameRights(a, b cert.Certificate) bool {
+	return Covers(a, b) && Covers(b, a) && a.Networks()[0] == b.Networks()[0]
+}
+
+func hasAll[T comparable](have, want []T) bool {
+	return !slices.ContainsFunc(want, func(item T) bool { return !slices.Contains(have, item) })
+}
+
+// IsIPv6 reports whether a network is one that a version 1 certificate cannot hold.
+func IsIPv6(p netip.Prefix) bool { return p.Addr().Is6() }
