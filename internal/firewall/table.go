@@ -78,20 +78,25 @@ func (t *table) vacancy(hash uint64) (slot int, ok bool) {
 }
 
 // victim chooses whom a new flow replaces when both its buckets are full. An
-// entry that has expired or ended goes first. Otherwise the host that holds most
+// entry that has expired or ended goes first, and of those the oldest: a connection
+// that has just ended may still have data to send again. Otherwise the host that holds most
 // of the two buckets pays, so a flood evicts its own flows and hardly anyone
 // else's. It loses an unanswered flow if it has one, of the protocol that it has
 // most of, and the nearest to expiry.
 func (t *table) victim(hash uint64, k *key, now mono.Time) int {
 	var all [2 * ways]occupant
+	var oldest *occupant
 	choices := t.choices(hash)
 	for i := range all {
 		slot := choices[i/ways]*ways + i%ways
 		held := t.entries[slot].loadKey()
 		all[i] = occupant{state: t.entries[slot].state(), slot: slot, host: held[keyHost], proto: held.proto()}
-		if all[i].over(now) {
-			return slot
+		if o := &all[i]; o.over(now) && (oldest == nil || o.expires < oldest.expires) {
+			oldest = o
 		}
+	}
+	if oldest != nil {
+		return oldest.slot
 	}
 	worst := &all[0]
 	for i := range all {
