@@ -145,8 +145,8 @@ func (w *writer) reviewChannel(f *flow, key *packet.Flow, t *Tunnel, now mono.Ti
 		f.stay(now)
 		return nil
 	}
-	old, wait := *f, f.moveWait(t, now)
-	if f.moveTo(t, leg, wait, now); wait == 0 || now.Sub(old.seen) > arrived {
+	old := *f
+	if _, due := w.move(f, t, leg, now); !due {
 		return nil
 	}
 	s, c := old.leg, w.beginOn(&old, markerCopies)

@@ -123,7 +123,7 @@ func (o *Outbound) sealItem(it *item, s *sender, c *sendBatch, seq uint64) uint6
 		}
 	case asMarker:
 		h.Subtype = wire.LaneSubtype(wire.PayloadMarker, it.wait)
-		m := wire.Marker{Flow: it.Info.Flow, Next: it.marker}
+		m := wire.Marker{Flow: it.Info.Flow, Next: it.marker, StreamEnd: it.streamEnd}
 		o.body = m.Append(o.body[:0])
 		for range markerCopies {
 			o.seal(s, c, h, o.body)

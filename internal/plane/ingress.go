@@ -53,7 +53,7 @@ type flow struct {
 	merge    int    // as in its last item
 	backlog  *backlog
 	stream   *repair.Stream // nil unless its packets cross as one
-	opening  *opening       // nil unless that is young
+	ending   *ending        // nil unless that has just begun or ended
 	stripe   []*legWindow   // its stream's legs, of which leg is the first
 	turn     int            // counts its batches, for touchStripe
 	floor    stripe.Floor
@@ -151,33 +151,4 @@ func (t *Tunnel) legOf(lane int) *sender {
 		}
 	}
 	return t.base.tx.Load()
-}
-
-// moveTo puts f on a leg, with a generation above any that it has had.
-func (f *flow) moveTo(t *Tunnel, leg *sender, wait wire.Wait, now mono.Time) {
-	f.tunnel, f.leg, f.wait, f.moved = t, leg, wait, now
-	if leg != t.nebula.tx {
-		f.generation = t.epoch.generation.Add(1)
-	}
-}
-
-// moveWait returns how long the receiver should wait for f's old leg when f moves to t.
-func (f *flow) moveWait(t *Tunnel, now mono.Time) wire.Wait {
-	old := f.tunnel
-	if old == nil || now.Sub(f.seen) > drained || old.removed.Load() || f.leg == old.nebula.tx || !t.Laneway() ||
-		old.peer != t.peer || old.epoch != t.epoch || t.PeerRestartedSince(old) {
-		return 0
-	}
-	if now.Sub(f.seen) > arrived {
-		return wire.WaitFor(0) // which lasts until the receiver has read its sockets
-	}
-	return f.leg.wait(now)
-}
-
-// stay keeps an unmoved flow's generation current, and so above the floor that
-// a receiver sets when it forgets other flows.
-func (f *flow) stay(now mono.Time) {
-	if f.leg != f.tunnel.nebula.tx && (f.wait == 0 || now.Sub(f.moved) > drained) {
-		f.wait, f.generation = 0, f.tunnel.epoch.generation.Load()
-	}
 }

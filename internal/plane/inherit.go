@@ -45,7 +45,12 @@ func (p *Plane) Flush(now mono.Time) {
 	for i, due := 0, now; i < maxFlushes && due != mono.Never; i++ {
 		due = max(p.expireQueues(due), due.Add(flushStep))
 	}
-	p.timers.in.flushStreams(now)
+	for _, r := range p.streams.acks.Items() {
+		p.timers.in.sendAck(r, now)
+	}
+	for _, q := range p.allIngresses() {
+		p.timers.out.endStreams(q, now)
+	}
 }
 
 // Save begins with a Flush.
@@ -64,7 +69,6 @@ func (p *Plane) Save(now mono.Time) *Saver {
 }
 
 func (sv *Saver) saveFlows(o *Outbound, q *Ingress, queue uint8, now mono.Time) {
-	o.endStreams(q, now)
 	for id, f := range q.flows {
 		if f.leg != nil && now.Sub(f.seen) < arrived {
 			o.catchUp(f, &id, now)
@@ -89,17 +93,20 @@ func (t *fragments) save(saved []handover.Fragmented, queue uint8) []handover.Fr
 	return saved
 }
 
-// endStreams ends those of q's recent flows, oldest first, so that a simulation can be repeated.
+// endStreams ends those of q's flows, oldest first, so that a simulation can be repeated.
 func (o *Outbound) endStreams(q *Ingress, now mono.Time) {
-	var flows []*flow
-	for _, f := range q.flows {
-		if f.stream != nil && now.Sub(f.seen) < arrived && !f.tunnel.removed.Load() {
-			flows = append(flows, f)
+	var ids []packet.Flow
+	for id, f := range q.flows {
+		if f.stream != nil {
+			ids = append(ids, id)
 		}
 	}
-	slices.SortFunc(flows, func(a, b *flow) int { return cmp.Compare(a.generation, b.generation) })
-	for _, f := range flows {
-		o.endStream(f, now)
+	slices.SortFunc(ids, func(a, b packet.Flow) int { return cmp.Compare(q.flows[a].generation, q.flows[b].generation) })
+	for _, id := range ids {
+		f := q.flows[id]
+		if t := f.tunnel.orSuccessor(); t != nil {
+			o.moveNow(f, &id, t, now)
+		}
 	}
 }
 
@@ -109,14 +116,15 @@ func (o *Outbound) catchUp(f *flow, id *packet.Flow, now mono.Time) {
 	if f.leg == t.nebula.tx || t.removed.Load() {
 		return
 	}
-	if l.endClasses(); f.leg == t.legOf(l.number) {
-		return
+	if l.endClasses(); f.leg != t.legOf(l.number) {
+		o.moveNow(f, id, t, now)
 	}
-	old, wait := *f, f.moveWait(t, now)
-	if f.moveTo(t, t.legOf(l.number), wait, now); wait != 0 {
-		m := o.newItem()
-		m.Info.Flow, m.marker = *id, f.generation
-		o.assign(m, &old)
+}
+
+// moveNow moves f to the present leg of its lane on t, and sends the marker.
+func (o *Outbound) moveNow(f *flow, id *packet.Flow, t *Tunnel, now mono.Time) {
+	if m, due := o.move(f, t, t.legOf(f.leg.lane.number), now); due {
+		o.mark(&m, f.generation, id)
 		o.Stamp()
 		o.Flush(now)
 	}

@@ -53,6 +53,7 @@ type Outbound struct {
 type item struct {
 	offload.Super
 	marker     uint64 // if not zero, the generation that Info.Flow moves to
+	streamEnd  uint64 // of a marker
 	generation uint64
 	wait       wire.Wait
 	framing    framing
@@ -337,43 +338,26 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 	}
 	f.place.SetRelayedAcks(key.Proto == packet.TCP && t.Path().Relay != nil)
 	leg := t.legOf(f.chooseLane(t, now)).classOf(it, f.place.Heavy(), now)
-	if f.stream != nil {
-		if o.moveStream(f, leg, now) {
-			f.reviewFloor(key, now)
-			f.spreadStream(now)
-		} else {
-			o.endStream(f, now)
-			f.moveTo(t, leg, 0, now)
+	ends, begins := f.stream != nil && !o.moveStream(f, leg, now), f.stream == nil && f.startsStream(it, leg)
+	if leg == f.leg && !ends && !begins {
+		o.repeatMarker(f, key, now)
+		if f.stream == nil {
+			f.stay(now)
 		}
-		return o.repeatMarker(it, f, key, now)
+	} else if m, due := o.move(f, t, leg, now); due {
+		o.mark(&m, f.generation, key)
+		if ends || begins {
+			f.ending = new(m)
+		}
 	}
-	streams := f.startsStream(it, leg)
-	if leg == f.leg && !streams {
-		f.stay(now)
-		return it
-	}
-	old, wait := *f, f.moveWait(t, now)
-	if f.moveTo(t, leg, wait, now); streams {
+	if begins {
 		f.beginStream()
+	}
+	if f.stream != nil {
 		f.reviewFloor(key, now)
 		f.spreadStream(now)
 	}
-	if wait == 0 || now.Sub(old.seen) > arrived {
-		return it
-	}
-	if streams {
-		f.opening = &opening{leg: old.leg, generation: old.generation, wait: old.wait}
-	}
-	return o.mark(&old, f.generation, key)
-}
-
-// mark adds a marker behind a flow's last packet in its old generation. It returns the item before that, at its new address.
-func (o *Outbound) mark(old *flow, next uint64, key *packet.Flow) *item {
-	at := len(o.items) - 1
-	m := o.newItem()
-	m.Info.Flow, m.marker = *key, next
-	o.assign(m, old)
-	return &o.items[at]
+	return &o.items[it.index]
 }
 
 // assign stamps an item for f's leg, and counts the datagrams that it will take.

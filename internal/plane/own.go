@@ -121,7 +121,7 @@ func (o *Outbound) answer(t *Tunnel, b []byte, now mono.Time) {
 		f := q.flows[key]
 		if f == nil || f.tunnel == nil || f.tunnel.peer != t.peer {
 			f = new(flow)
-			f.moveTo(t, t.legOf(0), 0, now)
+			o.move(f, t, t.legOf(0), now)
 		} else if f.due(t, now) {
 			it = o.review(it, f, &key, t, now)
 		}

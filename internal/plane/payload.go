@@ -79,7 +79,14 @@ func (in *Inbound) marker(d *datagram, now mono.Time) {
 	}
 	if wire.IsFrameFlow(&m.Flow) {
 		in.frameMarker(&m, d, now)
-	} else if r := in.startRun(in.runOf(&m.Flow), d, &m.Flow, now); r != nil {
+	} else if m.StreamEnd == 0 || in.streamReached(&m, d) {
+		in.openGeneration(&m, d, now)
+	}
+}
+
+// openGeneration gives the guard a marker, stamped as d is.
+func (in *Inbound) openGeneration(m *wire.Marker, d *datagram, now mono.Time) {
+	if r := in.startRun(in.runOf(&m.Flow), d, &m.Flow, now); r != nil {
 		r.Opens, d.rx.opened = m.Next, m.Next
 		in.write(r, now)
 	}

@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -9,7 +10,6 @@ import (
 	"laneway/internal/place"
 	"laneway/internal/repair"
 	"laneway/internal/stripe"
-	"laneway/internal/wire"
 )
 
 // A TCP transfer to a peer that has agreed to it crosses as a stream (package repair). Its packets wait for their leg's window, and
@@ -38,7 +38,7 @@ func (s *sender) takesStreams() bool {
 // continues reports whether a stream on another leg may go on on s.
 func (s *sender) continues(from *sender) bool {
 	t, old := s.lane.tunnel, from.lane.tunnel
-	return t.peer == old.peer && t.epoch == old.epoch && t.PeerEpoch() == old.PeerEpoch() && s.takesStreams()
+	return t.peer == old.peer && t.epoch == old.epoch && t.PeerEpoch() == old.PeerEpoch()
 }
 
 // startsStream reports whether f, which has none, should begin one with the item.
@@ -47,35 +47,13 @@ func (f *flow) startsStream(it *item, leg *sender) bool {
 		leg.takesStreams() && leg.lane.tunnel.peer.streams.pressure() < beginBelow
 }
 
-// beginStream follows moveTo, whose generation the stream takes.
+// beginStream follows move, whose generation the stream takes.
 func (f *flow) beginStream() {
 	streams := &f.tunnel.peer.streams
 	streams.mu.Lock()
 	defer streams.mu.Unlock()
 	f.stream = repair.NewStream(f.generation, f.wait, &streams.kept, &f.leg.openWindow().Leg)
 	f.stream.Tunnel = f.tunnel.serial
-}
-
-// opening is the marker that precedes a stream. No Ack covers it, and it leaves just as slow start overflows the base's queue.
-// Without it the receiver holds the stream until its wait runs out, so it goes again at the flow's next markerRepeats reviews.
-type opening struct {
-	leg        *sender
-	generation uint64
-	wait       wire.Wait
-	repeats    int
-}
-
-const markerRepeats = 2
-
-// repeatMarker returns the item at its new address.
-func (o *Outbound) repeatMarker(it *item, f *flow, key *packet.Flow, now mono.Time) *item {
-	m := f.opening
-	if m == nil || m.repeats == markerRepeats || m.leg.over() || now.Sub(f.moved) > f.wait.Duration() {
-		f.opening = nil
-		return it
-	}
-	m.repeats++
-	return o.mark(&flow{leg: m.leg, generation: m.generation, wait: m.wait}, f.generation, key)
 }
 
 // streamOver reports whether f has a stream that can take no more, or that its receiver may be about to forget.
@@ -86,16 +64,16 @@ func (f *flow) streamOver(now mono.Time) bool {
 // moveStream takes f to a leg, unless its stream has to end, or can because the transfer is over. spreadStream must follow.
 func (o *Outbound) moveStream(f *flow, leg *sender, now mono.Time) bool {
 	streams := &f.tunnel.peer.streams
-	over, light, short := f.streamOver(now) || !leg.continues(f.leg), !f.place.Heavy(), streams.pressure() > endAbove
+	over, light, short := f.streamOver(now) || !leg.continues(f.leg) || !leg.takesStreams(), !f.place.Heavy(), streams.pressure() > endAbove
 	o.lockStreams(streams)
 	defer o.lockStreams(nil)
 	if over || light || short || f.stream.Futile(now) {
 		o.applyInput() // as it may end, with what it has queued
 		o.lockStreams(streams)
-		if light && f.stream.Empty() || f.stream.Futile(now) {
+		if f.stream.Futile(now) {
 			f.stream.End()
 		}
-		if over || f.stream.Ended() || short && !f.stream.Backlogged() {
+		if over || f.stream.Ended() || light && f.stream.Empty() || short && !f.stream.Backlogged() {
 			return false
 		}
 	}
@@ -103,11 +81,22 @@ func (o *Outbound) moveStream(f *flow, leg *sender, now mono.Time) bool {
 	return true
 }
 
-// endStream sends what f's stream has queued, and gives f a generation above it. Nothing more is repaired.
-func (w *writer) endStream(f *flow, now mono.Time) {
-	w.spill(f.stream, f.leg.window.Load(), now)
-	f.stream, f.stripe, f.opening, f.floor = nil, nil, nil, stripe.Floor{}
-	f.moveTo(f.tunnel, f.leg, 0, now)
+// closeStream parts f from its stream, as it is to take a leg. What the stream has queued leaves at once, and is repaired like the rest.
+func (w *writer) closeStream(f *flow, next *sender, now mono.Time) repair.Remainder {
+	s, streams := f.stream, &f.tunnel.peer.streams
+	legs := slices.DeleteFunc(f.stripe, func(lw *legWindow) bool { return lw.sender.over() })
+	f.stream, f.stripe, f.floor = nil, nil, stripe.Floor{}
+	streams.mu.Lock()
+	if len(legs) == 0 && next.continues(f.leg) {
+		legs = append(legs, next.openWindow())
+	}
+	for i, lw := range legs {
+		w.spill(s, lw, len(legs)-i, now)
+	}
+	rest := s.Remainder()
+	streams.mu.Unlock()
+	w.sendStreams(now)
+	return rest
 }
 
 // forward adds an item to f's stream, or else to the batch.

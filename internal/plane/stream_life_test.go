@@ -37,6 +37,7 @@ func TestASecondRetryPassesAStreamsOldPackets(t *testing.T) {
 		}
 	}
 	w.flow()
+	w.pass(leastWait)
 	tr.expectMissing(0)
 }
 
@@ -80,5 +81,6 @@ func TestANewPacketPassesAStreamsVeryOldOnes(t *testing.T) {
 	w.now = w.now.Add(1500 * ms)
 	tr.send(1300, true)
 	w.flow()
+	w.pass(leastWait)
 	tr.expectMissing(30000)
 }

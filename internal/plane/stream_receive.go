@@ -1,6 +1,8 @@
 package plane
 
 import (
+	"errors"
+
 	"laneway/internal/bound"
 	"laneway/internal/mono"
 	"laneway/internal/offload"
@@ -74,9 +76,6 @@ func (in *Inbound) takeChunks(now mono.Time) {
 		in.sendAck(r, now)
 	}
 	if !in.enterStream(r.lane.tunnel, generation, int(count), now) {
-		if r.lane.tunnel.Ranked() { // or they may yet be of use when they come again
-			r.acks.Needless(generation, wire.Refused, now)
-		}
 		return
 	}
 	if reached := in.stream.Reached(); d.chunk.Offset() < reached {
@@ -93,9 +92,18 @@ func (in *Inbound) takeChunks(now mono.Time) {
 		in.spans = append(in.spans, span.Buffer)
 		in.readStream(span.Bytes, span.Marked, now)
 	}
+	if m := in.stream.TakeMarker(); m != nil {
+		in.openGeneration(m, d, now)
+	}
 }
 
-// enterStream locks a stream, or counts so many of its chunks as dropped.
+// streamReached reports whether all of the stream that m ends has been delivered. If not, it leaves m with the stream.
+func (in *Inbound) streamReached(m *wire.Marker, d *datagram) bool {
+	t := d.rx.lane.tunnel
+	return t.peer.streams.from.Mark(repair.StreamID{Rank: t.rank.Load(), Generation: d.Counter >> wire.SequenceBits}, *m)
+}
+
+// enterStream locks the stream of the chunks in hand. If it cannot, it refuses them for good, unless they may be of use when they come again.
 func (in *Inbound) enterStream(t *Tunnel, generation uint64, chunks int, now mono.Time) bool {
 	rank := t.rank.Load()
 	if rank == 0 {
@@ -107,13 +115,19 @@ func (in *Inbound) enterStream(t *Tunnel, generation uint64, chunks int, now mon
 		in.leaveStream(now)
 		in.flush(now)
 		id, mayBegin := repair.StreamID{Rank: rank, Generation: generation}, in.chunks.chunk&wire.ChunkCarried == 0
-		in.stream, in.generation, in.refused = t.peer.streams.from.Find(id, mayBegin, now), generation, false
-		if in.stream != nil && !in.spinUntil(in.stream.TryLock) {
-			in.stream.Lock()
+		s, err := t.peer.streams.from.Find(id, mayBegin, now)
+		if errors.Is(err, repair.ErrNoRoom) {
+			in.plane.Overflows.Overflow(bound.RepairBytes)
+			return false
+		}
+		in.stream, in.generation, in.refused = s, generation, false
+		if s != nil && !in.spinUntil(s.TryLock) {
+			s.Lock()
 		}
 	}
 	if in.stream == nil || in.stream.Ended() {
 		t.dropData(DropLate, chunks, now)
+		in.chunks.rx.acks.Needless(generation, wire.Refused, now)
 		return false
 	}
 	return true

@@ -93,10 +93,9 @@ func (w *writer) plan(lw *legWindow, now mono.Time) {
 	}
 	b := w.nextPlanned()
 	next := lw.Plan(&b.Batch, lw.sender.mtu(), now)
-	lw.Number(w.reserveChunks(lw, b))
+	w.reserveChunks(lw, b)
 	lw.planning = false
 	lw.setTimer(next)
-	lw.streams().setAwaiting(lw, lw.InFlight() > 0)
 }
 
 func (s *sender) over() bool { return s.retired.Load() || s.lane.tunnel.removed.Load() }
@@ -108,8 +107,8 @@ func (w *writer) nextPlanned() *plannedBatch {
 	return &w.planned[len(w.planned)-1]
 }
 
-// reserveChunks returns the first sequence number of b. If the key is used up, that is one which is never acknowledged.
-func (w *writer) reserveChunks(lw *legWindow, b *plannedBatch) uint64 {
+// reserveChunks gives b its sequence numbers. If the key is used up, they are ones which are never acknowledged.
+func (w *writer) reserveChunks(lw *legWindow, b *plannedBatch) {
 	s := lw.sender
 	if counts := lw.TakeCounts(); counts != (repair.Counts{}) {
 		w.plane.drop(DropWindowQueue, counts.Dropped)
@@ -119,19 +118,18 @@ func (w *writer) reserveChunks(lw *legWindow, b *plannedBatch) uint64 {
 	if b.Datagrams > 0 {
 		b.into = w.begin(s, b.Datagrams, &s.path)
 	}
-	if b.into == nil {
-		return s.limit
+	first := s.limit
+	if b.into != nil {
+		first = b.into.first
 	}
-	return b.into.first
+	lw.Number(first)
+	lw.streams().setAwaiting(lw, lw.InFlight() > 0)
 }
 
 // evacuate takes the streams off a leg that is over. They cannot wait for their flows' next packets to, as TCP may be waiting for them.
 func (lw *legWindow) evacuate(now mono.Time) {
 	from := lw.sender
-	t := from.lane.tunnel
-	if t.removed.Load() {
-		t = t.plane.peers.primary(t.addrs[0])
-	}
+	t := from.lane.tunnel.orSuccessor()
 	for _, s := range lw.Streams() {
 		if t == nil {
 			s.End()
@@ -143,19 +141,20 @@ func (lw *legWindow) evacuate(now mono.Time) {
 	}
 }
 
-// spill sends all that a stream has queued on a leg, whatever the window, and ends it.
-func (w *writer) spill(s *repair.Stream, lw *legWindow, now mono.Time) {
-	for !s.Ended() {
-		b := w.nextPlanned()
-		lw.streams().mu.Lock()
-		if lw.sender.lane.tunnel.removed.Load() {
-			s.End()
-		}
-		s.Spill(&b.Batch, lw.sender.mtu(), now)
-		w.reserveChunks(lw, b)
-		lw.streams().mu.Unlock()
-		w.sendStreams(now)
+// orSuccessor returns t or, once that is removed, its peer's primary if there is one.
+func (t *Tunnel) orSuccessor() *Tunnel {
+	if t.removed.Load() {
+		return t.plane.peers.primary(t.addrs[0])
 	}
+	return t
+}
+
+// spill plans one of so many parts of what a stream has queued, whatever the leg's window. The caller holds peerStreams.mu.
+func (w *writer) spill(s *repair.Stream, lw *legWindow, parts int, now mono.Time) {
+	b := w.nextPlanned()
+	lw.Spill(&b.Batch, s, parts, lw.sender.mtu(), now)
+	w.reserveChunks(lw, b)
+	lw.wake(now)
 }
 
 // sendStreams seals and sends what has been planned.

@@ -288,6 +288,7 @@ func TestFlowOutlivesAStreamThatIsRefusedOrNeverAcknowledged(t *testing.T) {
 			tr.settle()
 			tr.send(7000, true)
 			tr.settle()
+			tr.w.pass(leastWait)
 			tr.expectMissing(5000)
 		})
 	}

@@ -66,15 +66,3 @@ func (s *sender) alertStreams() {
 		lw.setTimer(mono.Start)
 	}
 }
-
-// flushStreams sends the acknowledgements that are waiting, and all that streams have queued. No other thread may use the Plane again.
-func (in *Inbound) flushStreams(now mono.Time) {
-	for _, r := range in.plane.streams.acks.Items() {
-		in.sendAck(r, now)
-	}
-	for _, lw := range in.plane.streams.windows.Items() {
-		for _, s := range lw.Streams() {
-			in.spill(s, lw, now)
-		}
-	}
-}

@@ -26,6 +26,10 @@ func (r *Receiver) Inherit(saved *handover.Streams, now mono.Time) {
 	r.floor = StreamID(saved.Floor)
 	for _, from := range saved.Streams {
 		s := r.add(StreamID(from.ID))
+		if s == nil {
+			r.raiseFloor(StreamID(from.ID))
+			continue
+		}
 		s.next, s.pieces, s.seen = from.Next, from.Pieces, now
 		s.Reader = Reader{start: from.Start, segment: from.Segment, offset: from.Offset, left: from.Left, Allowed: from.Allowed}
 		whole := !from.Ended

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"errors"
 	"slices"
 	"sort"
 	"sync"
@@ -16,8 +15,6 @@ const (
 	// These are about the sizes of a Reassembly, with its headers and its place in a table, and of a Span.
 	reassemblySize, spanSize = 768, 48
 )
-
-var errNoRoom = errors.New("no room for the start of a record")
 
 // Span is bytes of a stream that have come before their turn.
 type Span struct {
@@ -37,13 +34,14 @@ type Reassembly struct {
 	Reader
 
 	share *Share
-	paid  int // for itself, beside its spans' buffers
+	paid  int // for what it has grown by, beside its spans' buffers
 	next  uint64
 	held  fifo[Span] // ascending, and apart
 	// pieces counts the calls of Stamp.
 	pieces uint64
 	ended  bool
-	seen   mono.Time // the Receiver's lock guards it
+	marker *wire.Marker // nil unless one has overtaken the stream's last bytes
+	seen   mono.Time    // the Receiver's lock guards it
 }
 
 // Ended reports whether the stream is refused.
@@ -51,6 +49,14 @@ func (r *Reassembly) Ended() bool { return r.ended }
 
 // Reached returns the offset of the first byte that has not come.
 func (r *Reassembly) Reached() uint64 { return r.next }
+
+// TakeMarker returns the stream's marker, once, when nothing more is to be delivered before it.
+func (r *Reassembly) TakeMarker() (m *wire.Marker) {
+	if r.marker != nil && (r.ended || r.next >= r.marker.StreamEnd) {
+		m, r.marker = r.marker, nil
+	}
+	return m
+}
 
 // End drops what is held, and refuses the rest.
 func (r *Reassembly) End() {
@@ -63,7 +69,7 @@ func (r *Reassembly) End() {
 
 // pay takes from the Share what r itself has grown by, and reports whether there was room.
 func (r *Reassembly) pay() bool {
-	if owed := reassemblySize + cap(r.start) + cap(r.held.items)*spanSize - r.paid; owed > 0 {
+	if owed := cap(r.start) + cap(r.held.items)*spanSize - r.paid; owed > 0 {
 		if !r.share.take(owed) {
 			return false
 		}
@@ -77,7 +83,7 @@ func (r *Reassembly) Next(b []byte) (Piece, []byte, error) {
 	p, rest, err := r.Reader.Next(b)
 	if !r.pay() {
 		r.End()
-		return Piece{}, nil, errNoRoom
+		return Piece{}, nil, ErrNoRoom
 	}
 	return p, rest, err
 }

@@ -1,13 +1,18 @@
 package repair
 
 import (
+	"errors"
 	"sync"
 
 	"laneway/internal/mono"
+	"laneway/internal/wire"
 )
 
-// maxStreams bounds a Receiver. Beyond it a stream is forgotten for each new one.
-const maxStreams = 1 << 13
+// The reasons for which Find returns no stream.
+var (
+	ErrRefused = errors.New("stream may have been forgotten")
+	ErrNoRoom  = errors.New("no room in the peer's share of memory")
+)
 
 // StreamID names a stream among all that a peer has sent. Rank is as in order.Stamp.
 type StreamID struct{ Rank, Generation uint64 }
@@ -17,6 +22,7 @@ func (a StreamID) before(b StreamID) bool {
 }
 
 // Receiver is the streams that come from one peer. Any goroutine may use it, but none that has a Reassembly locked.
+// Its Share bounds them. None gives way to another, since its sender may yet go on with it.
 type Receiver struct {
 	Share Share
 
@@ -27,52 +33,56 @@ type Receiver struct {
 	closed bool
 }
 
-// Find returns a stream, or nil if it is refused. One that began on another tunnel may not begin here:
+// Find returns a stream. One that began on another tunnel may not begin here:
 // the peer's last Receiver, and its floor, may have ended with that tunnel.
-func (r *Receiver) Find(id StreamID, mayBegin bool, now mono.Time) *Reassembly {
+func (r *Receiver) Find(id StreamID, mayBegin bool, now mono.Time) (*Reassembly, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := r.streams[id]
 	if s == nil {
 		if r.closed || !mayBegin || !r.floor.before(id) {
-			return nil
+			return nil, ErrRefused
 		}
-		if len(r.streams) >= maxStreams {
-			r.evict()
+		if s = r.add(id); s == nil {
+			return nil, ErrNoRoom
 		}
-		s = r.add(id)
 	}
 	s.seen = now
-	return s
+	return s, nil
 }
 
+// Mark gives a stream the marker that ends it, and reports whether that is due already. If not, TakeMarker will return it.
+// A marker for an unknown stream is dropped, as it cannot tell whether that may begin here.
+func (r *Receiver) Mark(id StreamID, m wire.Marker) bool {
+	r.mu.Lock()
+	s := r.streams[id]
+	r.mu.Unlock()
+	if s == nil {
+		return false
+	}
+	s.Lock()
+	defer s.Unlock()
+	s.marker = &m
+	return s.TakeMarker() != nil
+}
+
+// add returns nil if there is no room.
 func (r *Receiver) add(id StreamID) *Reassembly {
+	if !r.Share.take(reassemblySize) {
+		return nil
+	}
 	if r.streams == nil {
 		r.streams = map[StreamID]*Reassembly{}
 	}
 	s := &Reassembly{share: &r.Share}
-	if s.pay() {
-		r.streams[id] = s
-	} else {
-		s.End()
-	}
+	r.streams[id] = s
 	return s
 }
 
-// evict forgets the longest silent of a few streams.
-func (r *Receiver) evict() {
-	const sample = 16
-	var victim StreamID
-	oldest, n := mono.Never, 0
-	for id, s := range r.streams {
-		if s.seen < oldest {
-			victim, oldest = id, s.seen
-		}
-		if n++; n == sample {
-			break
-		}
+func (r *Receiver) raiseFloor(id StreamID) {
+	if r.floor.before(id) {
+		r.floor = id
 	}
-	r.forget(victim)
 }
 
 func (r *Receiver) forget(id StreamID) {
@@ -80,10 +90,9 @@ func (r *Receiver) forget(id StreamID) {
 	s.Lock()
 	defer s.Unlock()
 	s.End()
-	if delete(r.streams, id); r.floor.before(id) {
-		r.floor = id
-	}
-	if len(r.streams) == 0 {
+	r.Share.give(reassemblySize)
+	r.raiseFloor(id)
+	if delete(r.streams, id); len(r.streams) == 0 {
 		r.streams = nil
 	}
 }

@@ -15,6 +15,6 @@ const (
 	Lifetime = 3 * time.Second
 	// maxAge is how late a packet may be delivered while its flow goes on sending.
 	maxAge = 1200 * time.Millisecond
-	// memory is how long a receiver remembers a silent stream. Its sender has ended it by then.
-	memory = 2 * Lifetime
+	// memory is how long a receiver remembers a silent stream. Its sender has ended it by then, even if the last chunks wait 4 s in a socket.
+	memory = Lifetime + 5*time.Second
 )

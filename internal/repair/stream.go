@@ -301,14 +301,3 @@ func (s *Stream) cut(b *Batch, from, to uint64, stride int, queuedBy mono.Time) 
 	}
 	return b.add(burst)
 }
-
-// Spill fills b with what s has yet to send, whatever the window. It ends s once b has it all.
-func (s *Stream) Spill(b *Batch, mtu int, now mono.Time) {
-	sub := subflow{Subflow: Subflow{Leg: s.first()}, stream: s}
-	for stride := s.stride(mtu); !b.full(); {
-		if burst, _ := s.take(b, &sub, perSend(stride), stride, now); burst == nil {
-			s.End()
-			return
-		}
-	}
-}

@@ -11,7 +11,7 @@ func TestUnfinishedRecordsCountTowardTheBudget(t *testing.T) {
 	unfinished := append([]byte{0xff, 0xff, 0, 0}, make([]byte, 65000)...)
 	kept := 0
 	for id := range uint64(256) {
-		s := r.Find(StreamID{1, 1 + id}, true, mono.Start)
+		s, _ := r.Find(StreamID{1, 1 + id}, true, mono.Start)
 		b, _ := s.Arrive(0, unfinished, false)
 		if _, _, err := s.Next(b); err == nil {
 			kept += cap(s.start)

@@ -2,9 +2,11 @@ package wire
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"net/netip"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,6 +72,8 @@ func pin[T interface{ Append([]byte) []byte }](t *testing.T, text string, want T
 	}
 }
 
+var streamMarkerVector = "0000000000000006" + strings.Repeat("00", 38) + "0000000000000578"
+
 func parseMarker(b []byte) (*Marker, error) {
 	m, err := ParseMarker(b)
 	return &m, err
@@ -86,6 +90,14 @@ func TestLaneVectors(t *testing.T) {
 	}}, parseMarker)
 	for text, msg := range laneMessages {
 		pin(t, text, msg, ParseLaneMessage)
+	}
+}
+
+func TestAStreamsLengthFollowsAMarker(t *testing.T) {
+	want := Marker{Next: 6, StreamEnd: 1400}
+	b := want.Append(nil)
+	if got, err := ParseMarker(b); err != nil || got != want || hex.EncodeToString(b) != streamMarkerVector {
+		t.Errorf("%x was read as %+v: %v", b, got, err)
 	}
 }
 
@@ -122,7 +134,9 @@ func FuzzHeader(f *testing.F) { fuzzRoundTrip(f, seed(headerVector), ParseHeader
 
 func FuzzOffer(f *testing.F) { fuzzRoundTrip(f, seed(offerVector), ParseOffer) }
 
-func FuzzMarker(f *testing.F) { fuzzRoundTrip(f, seed(markerVector), parseMarker) }
+func FuzzMarker(f *testing.F) {
+	fuzzRoundTrip(f, map[string]string{markerVector: "", streamMarkerVector: ""}, parseMarker)
+}
 
 func FuzzLaneMessage(f *testing.F) {
 	seeds := map[string]string{}

@@ -90,9 +90,11 @@ type Marker struct {
 	Flow packet.Flow
 	// Next is the generation of the flow's first packet on its new leg.
 	Next uint64
+	// StreamEnd, unless 0, is the length of the stream that the flow is leaving. The marker counts once all of that has come.
+	StreamEnd uint64
 }
 
-// MarkerLen is the encoded length of a Marker.
+// MarkerLen is the encoded length of a Marker with no StreamEnd.
 const MarkerLen = 46
 
 // ErrShortLaneMessage reports a lane message that ends early.
@@ -104,7 +106,11 @@ func (m *Marker) Append(b []byte) []byte {
 	b = append(append(b, m.Flow.Src[:]...), m.Flow.Dst[:]...)
 	b = binary.BigEndian.AppendUint16(b, m.Flow.SrcPort)
 	b = binary.BigEndian.AppendUint16(b, m.Flow.DstPort)
-	return append(b, m.Flow.Proto, flag(m.Flow.V6))
+	b = append(b, m.Flow.Proto, flag(m.Flow.V6))
+	if m.StreamEnd != 0 {
+		b = binary.BigEndian.AppendUint64(b, m.StreamEnd)
+	}
+	return b
 }
 
 // ParseMarker reads the body of a PayloadMarker.
@@ -112,11 +118,15 @@ func ParseMarker(b []byte) (Marker, error) {
 	if len(b) < MarkerLen {
 		return Marker{}, ErrShortLaneMessage
 	}
-	return Marker{Next: binary.BigEndian.Uint64(b), Flow: packet.Flow{
+	m := Marker{Next: binary.BigEndian.Uint64(b), Flow: packet.Flow{
 		Src: [16]byte(b[8:]), Dst: [16]byte(b[24:]),
 		SrcPort: binary.BigEndian.Uint16(b[40:]), DstPort: binary.BigEndian.Uint16(b[42:]),
 		Proto: b[44], V6: b[45] != 0,
-	}}, nil
+	}}
+	if len(b) >= MarkerLen+8 {
+		m.StreamEnd = binary.BigEndian.Uint64(b[MarkerLen:])
+	}
+	return m, nil
 }
 
 func flag(set bool) byte {
