@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/gossip"
@@ -142,13 +143,19 @@ func (a *Agent) note(field *error, err error, message string) {
 
 // take puts in force as much of an update as the host can use, which is at least a signed policy's blocklist. It
 // reports whether that much is, and why the rest is not. An empty update tries the disk again.
-func (a *Agent) take(ctx context.Context, u *protocol.Update) (blocks bool, err error) {
+// known is the policy that the update answers, or nil for gossip.
+func (a *Agent) take(ctx context.Context, u *protocol.Update, known *policy.Signed) (blocks bool, err error) {
 	a.Daemon.Change(ctx, func(enforce func(*State) error) {
 		before, _, _ := a.Daemon.InForce()
 		try := func(u *protocol.Update) error {
 			next, err := before.updated(u)
 			if err != nil || next == before {
 				return err
+			}
+			if known == nil || known.Header != before.Policy.Header {
+				if err := checkFollows(before.Policy, next.Policy, time.Now()); err != nil {
+					return err
+				}
 			}
 			return enforce(next)
 		}
@@ -172,11 +179,20 @@ func (a *Agent) take(ctx context.Context, u *protocol.Update) (blocks bool, err 
 	return blocks, cmp.Or(err, ctx.Err())
 }
 
-// newClient returns a client for the authorities that a host knows of at the time of each connection.
-func newClient(inForce func() (*State, *config.Config)) *protocol.Client {
-	state, cfg := inForce()
-	return protocol.NewClient(&protocol.Dialer{Key: state.Policy.Key, Mark: cfg.Listen.SoMark, Addresses: func() []config.HostPort {
-		state, cfg := inForce()
-		return slices.Concat(state.Policy.Authorities, cfg.Fleet.Authorities)
-	}})
+// authorities lists those that the host knows of. A policy that it has refused may be the only news of a move.
+func (a *Agent) authorities() []config.HostPort {
+	state, cfg, _ := a.Daemon.InForce()
+	if p := a.refused.Load(); p != nil && p.Serial > state.Policy.Serial {
+		return append(state.authorities(cfg), p.Authorities...)
+	}
+	return state.authorities(cfg)
+}
+
+func (s *State) authorities(cfg *config.Config) []config.HostPort {
+	return slices.Concat(s.Policy.Authorities, cfg.Fleet.Authorities)
+}
+
+// newClient returns a client that asks for the authorities at each connection.
+func (s *State) newClient(cfg *config.Config, authorities func() []config.HostPort) *protocol.Client {
+	return protocol.NewClient(&protocol.Dialer{Key: s.Policy.Key, Mark: cfg.Listen.SoMark, Addresses: authorities})
 }

@@ -13,20 +13,23 @@ import (
 	"laneway/internal/fleet/policy/policytest"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/pki"
+	"laneway/internal/pki/pkitest"
 	"laneway/internal/statedir"
 )
 
-// lapsedDaemon can make no new identity, as one whose own certificate has ended.
-type lapsedDaemon struct {
+type fakeDaemon struct {
 	Daemon
-	state *State
+	state  *State
+	lapsed bool // it can make no new identity, as its own certificate has ended
 }
 
-func (d *lapsedDaemon) InForce() (*State, *config.Config, *pki.Identity) { return d.state, nil, nil }
+func (d *fakeDaemon) InForce() (*State, *config.Config, *pki.Identity) {
+	return d.state, new(config.Config), pkitest.NewCA("ca").Identity(pkitest.Host{Name: "self", Networks: []string{"10.0.0.1/24"}})
+}
 
-func (d *lapsedDaemon) Change(_ context.Context, f func(func(*State) error)) {
+func (d *fakeDaemon) Change(_ context.Context, f func(func(*State) error)) {
 	f(func(next *State) error {
-		if !next.OnlyRevokesMore(d.state) {
+		if d.lapsed && !next.OnlyRevokesMore(d.state) {
 			return errors.New("pki.cert: expired")
 		}
 		d.state = next
@@ -36,9 +39,9 @@ func (d *lapsedDaemon) Change(_ context.Context, f func(func(*State) error)) {
 
 func TestAPolicyThatIsRefusedStillRevokes(t *testing.T) {
 	fleet := policytest.New()
-	d, next := &lapsedDaemon{state: joinedUnder(t, fleet.Policy(1, 0))}, fleet.Policy(2, 3)
+	d, next := &fakeDaemon{lapsed: true, state: joinedUnder(t, fleet.Policy(1, 0))}, fleet.Policy(2, 3)
 	a := New(Options{Daemon: d, Gate: new(Gate), Log: slog.New(slog.DiscardHandler)})
-	blocks, err := a.take(t.Context(), &protocol.Update{Policy: next.Bytes})
+	blocks, err := a.take(t.Context(), &protocol.Update{Policy: next.Bytes}, nil)
 	if _, m := d.state.Apply(new(config.Config), pki.Material{}); !blocks || err == nil || !slices.Equal(m.Revoked, next.Blocklist) {
 		t.Errorf("the host refuses %v, after %t and %v", m.Revoked, blocks, err)
 	}

@@ -30,7 +30,7 @@ func (s *State) RenewExpired(ctx context.Context, cfg *config.Config, m pki.Mate
 		return s, nil
 	}
 	r := &renewal{state: s, version: version, witness: witness{dir: dir, trouble: func(error) {}}}
-	r.client = newClient(func() (*State, *config.Config) { return r.state, cfg })
+	r.client = s.newClient(cfg, func() []config.HostPort { return r.state.authorities(cfg) })
 	defer r.client.Close()
 	defer r.witness.close()
 	err := r.client.Identify(ctx, m.Curve, m.Key)

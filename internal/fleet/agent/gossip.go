@@ -76,7 +76,7 @@ func (a *Agent) gossip(ctx context.Context) {
 			a.note(&a.status.Refused, out.Unreadable, "What the fleet has sent is refused")
 		}
 		if out.Fetched != nil {
-			_, _ = a.take(ctx, &protocol.Update{Policy: out.Fetched.Bytes}) // updateNode reads the outcome
+			_, _ = a.take(ctx, &protocol.Update{Policy: out.Fetched.Bytes}, nil) // updateNode reads the outcome
 		}
 	}
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"os"
+	"slices"
 	"testing"
 
 	"laneway/internal/config"
@@ -56,4 +57,15 @@ func TestStateThatIsDamagedOrAnotherFleetsIsPassedOver(t *testing.T) {
 			t.Errorf("got policy %d, and %v", started.Policy.Serial, err)
 		}
 	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(joinedUnder(f, policytest.New().Policy(1, 2)).revoking([]string{"kept"}).Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if s, err := Decode(data); err == nil {
+			if again, err := Decode(s.Encode()); err != nil || !slices.Equal(again.Revoked(), s.Revoked()) {
+				t.Errorf("it does not read back the same: %v", err)
+			}
+		}
+	})
 }

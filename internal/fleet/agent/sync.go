@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"laneway/internal/config"
+	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 )
 
@@ -28,6 +28,8 @@ type session struct {
 	*Agent
 	client  *protocol.Client
 	witness witness
+	// confirmed says that the authority has had nothing to add. One that may have lost a revocation sends news too, but never says that.
+	confirmed bool
 
 	problems     []protocol.Problem
 	problemsAt   time.Time
@@ -36,10 +38,8 @@ type session struct {
 
 // followAuthority syncs until ctx ends.
 func (a *Agent) followAuthority(ctx context.Context) {
-	s := &session{Agent: a, witness: a.newWitness(), problemsAt: time.Now(), client: newClient(func() (*State, *config.Config) {
-		state, cfg, _ := a.Daemon.InForce()
-		return state, cfg
-	})}
+	state, cfg, _ := a.Daemon.InForce()
+	s := &session{Agent: a, witness: a.newWitness(), problemsAt: time.Now(), client: state.newClient(cfg, a.authorities)}
 	defer s.client.Close()
 	defer s.witness.close()
 	// The first request after a start or a failure does not wait, as its answer is news in itself.
@@ -66,7 +66,7 @@ func (a *Agent) followAuthority(ctx context.Context) {
 }
 
 func (s *session) sync(ctx context.Context, wait bool) error {
-	update, err := s.request(ctx, wait)
+	shown, update, err := s.request(ctx, wait)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -74,8 +74,9 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 	if err != nil || update.WantLedger || update.WantPolicy {
 		return err
 	}
-	blocks, err := s.take(ctx, update)
-	if blocks {
+	blocks, err := s.take(ctx, update, shown)
+	if blocks && (!update.HasNews() || err != nil) { // what is refused would be news for ever
+		s.confirmed = true
 		signal(s.synced)
 	}
 	s.witness.add(ctx, update.Records) // which waits for the disk
@@ -89,19 +90,20 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 	return nil
 }
 
-// request makes one Sync, and hands back whatever the authority asks for.
-func (s *session) request(ctx context.Context, wait bool) (*protocol.Update, error) {
+// request makes one Sync, and hands back whatever the authority asks for. It also returns the policy that it has shown.
+func (s *session) request(ctx context.Context, wait bool) (*policy.Signed, *protocol.Update, error) {
 	written := s.awaitWrite(ctx)
 	state, _, id := s.Daemon.InForce()
 	r := state.report(s.Version)
 	if written != nil && written.state == state { // or else the next report follows soon
-		r.Stored, r.Wait = written.err == nil, wait
+		r.Stored, r.Wait = written.err == nil, wait && s.confirmed
 	}
 	r.Problems = s.problems
 	if err := s.client.Identify(ctx, id.Curve(), id.PrivateKey()); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return s.witness.sync(ctx, s.client, state, r)
+	update, err := s.witness.sync(ctx, s.client, state, r)
+	return state.Policy, update, err
 }
 
 func (s *State) report(version string) protocol.Sync {

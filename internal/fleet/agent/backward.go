@@ -1,0 +1,48 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/fleet/policy"
+	"laneway/internal/pki"
+)
+
+// clockSlack is how far this host's clock may be behind the authority's.
+const clockSlack = 5 * time.Minute
+
+// checkFollows refuses a higher serial that undoes part of the policy in force, as one from a restored database can.
+// The host then keeps its own, which the authority asks for once they meet.
+func checkFollows(inForce, next *policy.Signed, now time.Time) error {
+	if lost := whatIsLost(inForce, next, now); lost != "" {
+		return fmt.Errorf("policy %d %s, so the authority may have lost policy %d: let this host reach it", next.Serial, lost, inForce.Serial)
+	}
+	return nil
+}
+
+func whatIsLost(inForce, next *policy.Signed, now time.Time) string {
+	if next.Rules.Changed.Before(inForce.Rules.Changed) {
+		return "has older shared rules"
+	}
+	for _, ca := range inForce.Lineage {
+		if !slices.Contains(next.Lineage, ca) {
+			return "lacks one of the fleet's CAs"
+		}
+		if trusts(next, ca) && !trusts(inForce, ca) {
+			return "trusts a retired CA"
+		}
+	}
+	for i, fingerprint := range inForce.Blocklist {
+		if _, listed := slices.BinarySearch(next.Blocklist, fingerprint); !listed && inForce.Lapse(i).After(now.Add(clockSlack)) {
+			return "lacks a revocation"
+		}
+	}
+	return ""
+}
+
+func trusts(p *policy.Signed, fingerprint string) bool {
+	return slices.ContainsFunc(p.Trusted, func(ca cert.Certificate) bool { return pki.Fingerprint(ca) == fingerprint })
+}

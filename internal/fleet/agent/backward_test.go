@@ -1,0 +1,55 @@
+package agent
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"laneway/internal/config"
+	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/policy/policytest"
+	"laneway/internal/fleet/protocol"
+	"laneway/internal/pki"
+)
+
+func TestAPolicyFromAnOldDatabaseOnlyRevokesUntilTheAuthorityHasSeenTheHosts(t *testing.T) {
+	fleet, retired, now := policytest.New(), policytest.New().CA.Cert, time.Now()
+	sign := func(serial uint64, edit func(*policy.Policy)) *policy.Signed {
+		p := policy.Policy{
+			CAs: pki.EncodeCerts(fleet.CA.Cert), Lineage: []string{pki.Fingerprint(retired), pki.Fingerprint(fleet.CA.Cert)},
+			Rules: policy.Rules{Changed: now}, Blocklist: []string{"b", "c"}, Authorities: []config.HostPort{{Host: "moved", Port: uint16(serial)}},
+		}
+		edit(&p)
+		signed, err := policy.Sign(p, serial, fleet.Key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return signed
+	}
+	own := sign(5, func(p *policy.Policy) {
+		p.Blocklist = []string{"a", "b"}
+		p.Revocations.AddLapse(now)
+		p.Revocations.AddLapse(now.Add(time.Hour))
+	})
+	for name, edit := range map[string]func(*policy.Policy){
+		"":                  func(*policy.Policy) {},
+		"older rules":       func(p *policy.Policy) { p.Rules.Changed = now.Add(-time.Second) },
+		"a retired CA":      func(p *policy.Policy) { p.CAs += pki.EncodeCerts(retired) },
+		"a forgotten CA":    func(p *policy.Policy) { p.Lineage = p.Lineage[:1] },
+		"a lost revocation": func(p *policy.Policy) { p.Blocklist = []string{"c"} },
+	} {
+		d, next := &fakeDaemon{state: joinedUnder(t, own)}, sign(6, edit)
+		a, update := New(Options{Daemon: d, Gate: new(Gate), Log: slog.New(slog.DiscardHandler)}), &protocol.Update{Policy: next.Bytes}
+		_, err := a.take(t.Context(), update, nil)
+		if got := slices.Sorted(slices.Values(d.state.Revoked())); (d.state.Policy.Serial == 6) != (name == "") || !slices.Equal(got, []string{"a", "b", "c"}) {
+			t.Errorf("after gossip with %q, the host has policy %d and refuses %v: %v", name, d.state.Policy.Serial, got, err)
+		}
+		if !slices.Contains(a.authorities(), next.Authorities[0]) {
+			t.Errorf("after gossip with %q, the host calls only %v", name, a.authorities())
+		}
+		if _, err := a.take(t.Context(), update, d.state.Policy); err != nil || d.state.Policy.Serial != 6 {
+			t.Errorf("the authority's own answer with %q is refused: %v", name, err)
+		}
+	}
+}
