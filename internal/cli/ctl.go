@@ -1,16 +1,20 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 
+	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
 
 	"laneway/internal/config"
 	"laneway/internal/nebulaapi"
+	"laneway/internal/pki"
 )
 
 func newCtl() *cobra.Command {
@@ -42,7 +46,7 @@ func runCtl(cmd *cobra.Command, args []string) error {
 	}
 	if socket == "" {
 		var err error
-		if socket, err = ctlSocket(configPath); err != nil {
+		if socket, err = ctlSocket(cmd.Context(), configPath); err != nil {
 			return err
 		}
 	}
@@ -75,7 +79,7 @@ func cutFlag(args []string, name string) (value string, rest []string, err error
 }
 
 // ctlSocket returns the socket of the daemon that a configuration is for.
-func ctlSocket(configPath string) (string, error) {
+func ctlSocket(ctx context.Context, configPath string) (string, error) {
 	beside, _ := configBesideProgram() // "" if there is none
 	if configPath = cmp.Or(configPath, beside); configPath == "" {
 		return nebulaapi.DefaultSocket, nil
@@ -91,5 +95,34 @@ func ctlSocket(configPath string) (string, error) {
 	if path = cmp.Or(control.Path, path); path == "" || !control.Enabled {
 		return "", fmt.Errorf("%s gives ctl no socket: set local_api.control.enabled and local_api.control.socket", configPath)
 	}
+	own, err := pki.Read(file.Config.PKI) // of which the key may be closed to this user
+	switch {
+	case len(own.Certs) > 0:
+		err = checkDaemon(ctx, path, own.Certs)
+	case control.Path != "":
+		err = nil
+	}
+	if err != nil {
+		return "", fmt.Errorf("finding the daemon of %s: %w", configPath, err)
+	}
 	return path, nil
+}
+
+// checkDaemon refuses a socket that another overlay's daemon has taken first. A new key or a new name may be waiting for its reload.
+func checkDaemon(ctx context.Context, socket string, own []cert.Certificate) error {
+	text, err := nebulaapi.Run(ctx, socket, "identity", []string{"-pem"})
+	if err != nil {
+		return err
+	}
+	certs, err := pki.ParseCerts([]byte(text))
+	if err != nil {
+		return err
+	}
+	running := certs[0]
+	if !slices.ContainsFunc(own, func(c cert.Certificate) bool {
+		return slices.Equal(c.Networks(), running.Networks()) && (c.Name() == running.Name() || bytes.Equal(c.PublicKey(), running.PublicKey()))
+	}) {
+		return fmt.Errorf("%s belongs to %q at %v, which has another certificate: give each daemon its own local_api.control.socket, or pass -socket", socket, running.Name(), running.Networks())
+	}
+	return nil
 }
