@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -110,4 +111,43 @@ func TestCtlOutlastsUpgrades(t *testing.T) {
 	if _, err := os.Stat(a.File("ctl.sock")); err == nil {
 		t.Error("the socket is still there")
 	}
+}
+
+func TestCtlRefusesTheSocketOfAnotherDaemon(t *testing.T) {
+	t.Parallel()
+	_, first, second := newPair(t, lab.Options{}, ours, ours)
+	first.serveCtl()
+	check(t, errors.Join(first.Reload(), second.Configure(lab.Settings{"local_api.control.socket": first.File("ctl.sock")})))
+	first.awaitCtl("identity", "name")
+	_, err := first.Host.Run(t.Context(), first.Binary(), "ctl", "-config", first.ConfigPath(), "reload")
+	check(t, err)
+	_, err = first.Host.Run(t.Context(), first.Binary(), "ctl", "-config", second.ConfigPath(), "reload")
+	wantOutput(t, fmt.Sprint(err), "has another certificate")
+}
+
+func TestAnAddressThatTwoHostsUseHasNoIdentity(t *testing.T) {
+	t.Parallel()
+	l := lab.ForTest(t, lab.Options{Hosts: 3})
+	l.Hosts[2].Overlay = l.Hosts[1].Overlay
+	caller := software(t, ours)
+	caller.Peers = l.Hosts[:1]
+	server, guest := startNode(t, l.Hosts[0], software(t, ours)), startNode(t, l.Hosts[1], caller)
+	server.serveCtl()
+	check(t, server.Reload())
+	guest.reach(server, patience)
+	question := "identity " + guest.Host.Overlay.String()
+	server.awaitCtl(question, "name: "+guest.Host.Name)
+
+	admin := startNode(t, l.Hosts[2], caller)
+	eventually(t, patience, func() error {
+		guest.reach(server, patience)
+		admin.reach(server, patience)
+		if out, err := server.ctl(question); !strings.Contains(fmt.Sprint(err), "in use by two hosts") {
+			return fmt.Errorf("both have just sent, and the answer is %q", out)
+		}
+		return nil
+	})
+	check(t, guest.Stop())
+	admin.reach(server, patience)
+	server.awaitCtl(question, "name: "+admin.Host.Name)
 }

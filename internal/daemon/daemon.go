@@ -38,20 +38,21 @@ const maxWantedNames = 256
 
 // parts are the pieces of a running host. The fields are fixed once assembled.
 type parts struct {
-	log       *logging.Logger
-	edge      *edge
-	firewall  *firewall.Firewall
-	plane     *plane.Plane
-	output    *pump.Output
-	control   *control
-	mesh      *mesh.Mesh      // for the control goroutine only
-	heir      *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
-	dns       *dns.Server
-	hostNames hostNames
-	names     chan string // to look up again
-	tables    *bound.Reporter
-	exporter  *metrics.Exporter           // nil until the parts run
-	agent     atomic.Pointer[agent.Agent] // nil unless one runs
+	log         *logging.Logger
+	edge        *edge
+	firewall    *firewall.Firewall
+	plane       *plane.Plane
+	output      *pump.Output
+	control     *control
+	mesh        *mesh.Mesh      // for the control goroutine only
+	heir        *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
+	dns         *dns.Server
+	hostNames   hostNames
+	lateSenders lateSenders
+	names       chan string // to look up again
+	tables      *bound.Reporter
+	exporter    *metrics.Exporter           // nil until the parts run
+	agent       atomic.Pointer[agent.Agent] // nil unless one runs
 }
 
 // assemble builds the parts on an open edge. It starts no goroutine, and makes no netlink dump, as traffic may be waiting.
@@ -186,6 +187,7 @@ func (p *parts) resolve(name string) {
 }
 
 func (p *parts) tunnelEnded(last mesh.PeerStatus, now mono.Time) {
+	p.lateSenders.add(last, now)
 	if p.exporter != nil {
 		p.exporter.TunnelEnded(describePeer(last, now, time.Now()))
 	}

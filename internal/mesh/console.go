@@ -9,6 +9,7 @@ import (
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mesh/relay"
 	"laneway/internal/mono"
+	"laneway/internal/pki"
 )
 
 // This file has the calls that only the commands of Nebula's control socket need.
@@ -32,6 +33,9 @@ func (m *Mesh) Tunnels(addr netip.Addr, now mono.Time) (all []TunnelStatus) {
 	}
 	return all
 }
+
+// Senders is hostmap.Table.Senders.
+func (m *Mesh) Senders(addr netip.Addr) []*pki.Peer { return m.table.Senders(addr) }
 
 // Handshakes is Pending without those that have ended.
 func (m *Mesh) Handshakes() []PendingStatus {

@@ -23,6 +23,8 @@ type Host interface {
 	KnownHosts(context.Context) ([]netip.Addr, error)
 	// Tunnels lists the confirmed tunnels of the peer that has an address.
 	Tunnels(context.Context, netip.Addr) ([]Tunnel, error)
+	// Senders lists the certificates under which a packet from an address may just have come.
+	Senders(context.Context, netip.Addr) ([]cert.Certificate, error)
 	Handshakes(context.Context) ([]Tunnel, error)
 	Sources(context.Context, netip.Addr) (Sources, error)
 	QueryLighthouses(context.Context, netip.Addr) error

@@ -1,10 +1,12 @@
 package nebulaapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +15,10 @@ import (
 	"laneway/internal/logging"
 )
 
-var errNotAddr = errors.New("is not an IP address")
+var (
+	errNotAddr    = errors.New("is not an IP address")
+	errTwoHolders = errors.New("is in use by two hosts")
+)
 
 // parseAddr also takes a connection's far end as a server prints it: with a port, a zone, or IPv4 inside IPv6.
 func parseAddr(text string) (netip.Addr, error) {
@@ -40,7 +45,19 @@ func holder(ctx context.Context, host Host, address string) (cert.Certificate, e
 		return nil, fmt.Errorf("%w speaks for %s, which is outside this host's networks", errNoTunnel, addr)
 	}
 	t, err := primary(ctx, host, addr)
+	if err != nil {
+		return nil, err
+	}
+	senders, err := host.Senders(ctx, addr)
+	if i := slices.IndexFunc(senders, func(c cert.Certificate) bool { return !sameHolder(c, t.Cert) }); i >= 0 {
+		return nil, fmt.Errorf("%s %w, %q and %q: blocklist the one that should not have it", addr, errTwoHolders, t.Cert.Name(), senders[i].Name())
+	}
 	return t.Cert, err
+}
+
+// sameHolder is true of one machine's certificates, and of two that differ in nothing that a program would authorise by.
+func sameHolder(a, b cert.Certificate) bool {
+	return bytes.Equal(a.PublicKey(), b.PublicKey()) || a.Name() == b.Name() && a.Issuer() == b.Issuer() && slices.Equal(a.Groups(), b.Groups())
 }
 
 // view is one way to show a certificate.

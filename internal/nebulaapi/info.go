@@ -73,6 +73,8 @@ func statusOf(err error) int {
 		return http.StatusBadRequest
 	case errors.Is(err, errPath), errors.Is(err, errNoTunnel):
 		return http.StatusNotFound
+	case errors.Is(err, errTwoHolders):
+		return http.StatusConflict
 	}
 	return http.StatusServiceUnavailable
 }

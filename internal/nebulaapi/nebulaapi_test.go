@@ -16,6 +16,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/slackhq/nebula/cert"
+
 	"laneway/internal/api"
 	"laneway/internal/config"
 	"laneway/internal/logging"
@@ -34,6 +36,10 @@ func (h oneTunnel) Tunnels(_ context.Context, addr netip.Addr) ([]Tunnel, error)
 		return nil, nil
 	}
 	return []Tunnel{{Addrs: h.peer.Addrs, Cert: h.peer.Cert, Primary: true}}, nil
+}
+
+func (h oneTunnel) Senders(context.Context, netip.Addr) ([]cert.Certificate, error) {
+	return []cert.Certificate{h.peer.Cert}, nil
 }
 
 func (h oneTunnel) Identity() *pki.Identity                          { return h.id }

@@ -78,6 +78,18 @@ func (tb *Table) TunnelsTo(addr netip.Addr) []*Tunnel {
 	return nil
 }
 
+// Senders lists the certificate of each tunnel that can deliver a packet from an overlay address, in no order.
+func (tb *Table) Senders(addr netip.Addr) (all []*pki.Peer) {
+	for _, p := range tb.peers { // as certificates can share any of their addresses
+		for _, t := range p.tunnels {
+			if slices.Contains(t.Cert.Addrs, addr) && (t.Stage() != Unconfirmed || t.Confirmed()) {
+				all = append(all, t.Cert)
+			}
+		}
+	}
+	return all
+}
+
 // All lists every tunnel, in the order of the peers' addresses.
 func (tb *Table) All() []*Tunnel {
 	var all []*Tunnel
