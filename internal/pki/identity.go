@@ -27,6 +27,7 @@ type Identity struct {
 	pool       *cert.CAPool
 	blocklist  []string
 	revoked    []string
+	expelled   func(cert.Certificate) bool
 	trust      Trust
 	skipped    []error
 	admit      func(*Peer) error
@@ -42,6 +43,8 @@ type Material struct {
 	Revoked           []string     // refused like the blocklist, but left out of Trust, since hosts need not agree on them
 	InitiatingVersion cert.Version // 0 means the lowest version held
 	Skipped           []error      // for each certificate of a newer kind that was left out
+	// Expelled, if set, names more certificates that are refused as if they were on the blocklist.
+	Expelled func(cert.Certificate) bool
 	// Admit, if set, has the last word on a certificate that a handshake brings. It does not judge live tunnels.
 	Admit func(*Peer) error
 }
@@ -58,7 +61,10 @@ func New(m Material, now time.Time) (*Identity, error) {
 				fingerprint, ca.Certificate.Name())
 		}
 	}
-	id := &Identity{key: m.Key, pool: pool, blocklist: m.Blocklist, revoked: m.Revoked, trust: summarise(pool, m.Blocklist), skipped: m.Skipped, admit: m.Admit}
+	id := &Identity{
+		key: m.Key, pool: pool, blocklist: m.Blocklist, revoked: m.Revoked, expelled: m.Expelled,
+		trust: summarise(pool, m.Blocklist), skipped: m.Skipped, admit: m.Admit,
+	}
 	for _, c := range m.Certs {
 		if err := id.add(c, now); err != nil {
 			return nil, fmt.Errorf("pki.cert: %w", err)

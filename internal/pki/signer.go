@@ -105,3 +105,8 @@ func EncodeCerts(certs ...cert.Certificate) string {
 	}
 	return string(text)
 }
+
+// Among reports whether a list has a certificate.
+func Among(list []cert.Certificate, c cert.Certificate) bool {
+	return slices.ContainsFunc(list, func(other cert.Certificate) bool { return Fingerprint(other) == Fingerprint(c) })
+}

@@ -163,6 +163,9 @@ func (id *Identity) verify(c cert.Certificate, now time.Time) (*Peer, error) {
 		return nil, fmt.Errorf("certificate %q is not a host's", c.Name())
 	}
 	cached, err := id.pool.VerifyCertificate(now, c)
+	if err == nil && id.expels(c) {
+		err = ErrBlocklisted
+	}
 	if err != nil {
 		return nil, fmt.Errorf("certificate %q: %w", c.Name(), err)
 	}
@@ -208,8 +211,10 @@ func (id *Identity) peerOf(cached *cert.CachedCertificate) *Peer {
 // twin of a P-256 signature, and must always end the tunnel. Other errors end it only under
 // pki.disconnect_invalid.
 func (id *Identity) Recheck(p *Peer, now time.Time) error {
-	if p.twin != "" && id.pool.IsBlocklisted(p.twin) {
+	if p.twin != "" && id.pool.IsBlocklisted(p.twin) || id.expels(p.Cert) {
 		return ErrBlocklisted
 	}
 	return id.pool.VerifyCachedCertificate(now, p.cached)
 }
+
+func (id *Identity) expels(c cert.Certificate) bool { return id.expelled != nil && id.expelled(c) }

@@ -123,7 +123,7 @@ func (d Directory) Network(ca *pki.Signer, r admin.Records) (n admin.Network, er
 		return n, fmt.Errorf("%s has no host's certificate, so the overlay's addresses are unknown: put every host's .crt there", d.Path)
 	}
 	n.Overlay = overlayOf(networks)
-	if n.OtherCAs, err = d.trustedCAs(); err != nil {
+	if n.OtherCAs, err = d.TrustedCAs(); err != nil {
 		return n, err
 	}
 	remembered, err := readLighthouses(d.File(lighthousesFile))
@@ -153,17 +153,6 @@ func (d Directory) Network(ca *pki.Signer, r admin.Records) (n admin.Network, er
 	return n, err
 }
 
-func (d Directory) trustedCAs() (cas []cert.Certificate, err error) {
-	for _, name := range []string{"ca.crt", trustFile, otherCAsFile} {
-		certs, err := readUsableCerts(d.Cmd, d.File(name))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		cas = append(cas, slices.DeleteFunc(certs, func(c cert.Certificate) bool { return !c.IsCA() })...)
-	}
-	return cas, nil
-}
-
 // ReplaceCA makes next the directory's CA if that is outdated, encrypted if that is, and keeps the old one in a folder.
 // It first calls prepare. However it ends, OpenCA finds one of them.
 func (d Directory) ReplaceCA(outdated func(cert.Certificate) bool, next *pki.Signer, prepare func() error) error {
@@ -172,7 +161,8 @@ func (d Directory) ReplaceCA(outdated func(cert.Certificate) bool, next *pki.Sig
 		return err
 	}
 	defer lock.Close()
-	if listed, err := readCerts(d.Cmd, d.File("ca.crt")); err != nil || !slices.ContainsFunc(listed, outdated) {
+	listed, err := readCerts(d.Cmd, d.File("ca.crt"))
+	if err != nil || !slices.ContainsFunc(listed, outdated) {
 		return err
 	}
 	old, err := d.OpenCA() // only now, as it may take a passphrase
@@ -194,12 +184,13 @@ func (d Directory) ReplaceCA(outdated func(cert.Certificate) bool, next *pki.Sig
 	if err := safefile.MkdirAll(d.File(retired)); err != nil {
 		return err
 	}
+	others := pki.EncodeCerts(slices.DeleteFunc(listed, func(c cert.Certificate) bool { return outdated(c) || pki.Fingerprint(c) == pki.Fingerprint(next.Cert) })...)
 	for _, f := range []output{
 		{retired + "/ca.crt", []byte(pki.EncodeCerts(old.Cert))},
 		{retired + "/ca.key", oldKey},
-		{"ca.crt", []byte(pki.EncodeCerts(next.Cert, old.Cert))},
+		{"ca.crt", []byte(pki.EncodeCerts(next.Cert, old.Cert) + others)},
 		{"ca.key", nextKey},
-		{"ca.crt", []byte(pki.EncodeCerts(next.Cert))},
+		{"ca.crt", []byte(pki.EncodeCerts(next.Cert) + others)},
 	} {
 		if err := safefile.Write(d.File(f.path), f.data); err != nil {
 			return err

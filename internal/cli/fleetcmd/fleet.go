@@ -28,7 +28,7 @@ present directory if it has a ca.key, or else ` + systemDir + `.`,
 	}
 	cmd.PersistentFlags().String("dir", "", "the network's directory")
 	cmd.AddCommand(serveCommand(), tokenCommand(), statusCommand(), revokeCommand(), policyCommand(), groupsCommand(),
-		rotateCommand(), backupCommand(), exportCommand())
+		rotateCommand(), trustCommand(), backupCommand(), exportCommand())
 	return cmd
 }
 

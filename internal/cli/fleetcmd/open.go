@@ -151,8 +151,10 @@ func (f *fleet) keys() (*keyring.Keyring, *pki.Signer, error) {
 	return keys, ca, err
 }
 
-// importDirectory tells the database of what "init" and "cert" have signed since it last looked.
-func (f *fleet) importDirectory() error {
+// importDirectory tells the database of what other tools have changed in the directory.
+func (f *fleet) importDirectory() error { return errors.Join(f.importRecords(), f.dropUnlistedCAs()) }
+
+func (f *fleet) importRecords() error {
 	stamp, err := f.Stamp()
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package fleetcmd
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -279,5 +280,41 @@ func TestAChangeOfGroupsThatARestoreHasLostRevokesNobody(t *testing.T) {
 	desk.await("back with its group", func() bool {
 		row := r.row("desk")
 		return row.Online && slices.Equal(row.Groups, []string{"render"})
+	})
+}
+
+func TestRevocationCoversCertificatesThatAreNotOnRecord(t *testing.T) {
+	onEachDatabase(t, func(t *testing.T, r *rig) {
+		north, token := r.lighthouse(), r.token("--uses", "9")
+		present, moved := r.applicant(token), r.applicant(token)
+		present.mustAdopt(t, r.signOffRecord(present, asDesk()...))
+		unrecorded := map[string]string{
+			"key":     r.signOffRecord(present, "--name", "alias", "--networks", "10.42.0.8/16"),
+			"name":    r.signOffRecord(moved, asDesk("--networks", "10.42.0.9/16")...),
+			"address": r.signOffRecord(r.applicant(token), asDesk("--name", "renamed")...),
+		}
+		bystander := r.signOffRecord(r.applicant(token), "--name", "other", "--networks", "10.42.0.10/16")
+		_, _, id := north.InForce()
+		connected, err := id.VerifyCert(certIn(t, unrecorded["name"]), time.Now())
+		check(t, err)
+
+		r.run("revoke", "desk")
+		for shared, c := range unrecorded {
+			if north.admits(certIn(t, c)) {
+				t.Errorf("a certificate with the revoked host's %s is admitted", shared)
+			}
+		}
+		if _, _, id = north.InForce(); !errors.Is(id.Recheck(connected, time.Now()), pki.ErrBlocklisted) || !north.admits(certIn(t, bystander)) {
+			t.Error("its tunnel stays, or another host is refused")
+		}
+		_, err = moved.adopt(t, unrecorded["name"])
+		wantError(t, err, "a revoked host's name")
+
+		successor := certIn(t, r.put("desk.crt", r.signOffRecord(r.applicant(token), asDesk()...)))
+		r.add("any") // a grant, which applies the revocation to its name once more
+		north.await("admitting the successor", func() bool { return north.admits(successor) })
+		if r.policy().Blocks(successor) {
+			t.Error("the successor is revoked")
+		}
 	})
 }

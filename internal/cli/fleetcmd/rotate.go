@@ -35,6 +35,7 @@ then trust the new one alone. If this is interrupted, run it again.
 
 After each of the first two stages it stops if a host has not confirmed it, and names all such hosts.
 One that has joined and is switched off catches up by itself later, so it is safe to go on with --force.
+While another CA is trusted it stops after the first stage, as that one's hosts must be given the new CA by hand.
 Each stage also waits until a lighthouse has stored it.
 To one that has not joined, first give the file from 'laneway fleet export NAME', at both stops.`,
 		Args: cobra.NoArgs,
@@ -114,7 +115,11 @@ func (o *rotateOptions) complete(f *fleet, stage admin.Stage) error {
 		f.say("Hosts that have a certificate from the new CA: %d.", tally.Confirmed)
 	}
 	f.nameTheRest(tally, math.MaxInt32)
-	if !tally.Complete() {
+	otherSites, err := f.nameOtherSites(stage)
+	if err != nil {
+		return err
+	}
+	if otherSites || !tally.Complete() {
 		if !o.force {
 			return errors.New("stopped, and no host is cut off: see to those hosts and run this again, or pass --force to go on without their word")
 		}

@@ -26,13 +26,15 @@ func statusCommand() *cobra.Command {
 Its problems are those of its own 'laneway status', and about 10 s old.`,
 		Args: cobra.NoArgs,
 		RunE: onFleet(func(f *fleet, _ []string) error {
-			if err := f.importDirectory(); err != nil {
-				f.warn("%v", err)
+			unread := f.importDirectory()
+			if unread != nil {
+				f.warn("%v", unread)
 			}
 			s, err := f.Status(f.ctx)
 			if err != nil {
 				return err
 			}
+			s.Problems = append(s.Problems, f.directoryProblems(unread)...)
 			summary, examples := summarise(s), maxExamples
 			if problemsOnly {
 				s.Hosts = slices.DeleteFunc(s.Hosts, func(h admin.HostStatus) bool { return len(h.Problems) == 0 })

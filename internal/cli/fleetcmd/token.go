@@ -97,6 +97,9 @@ func (o *tokenOptions) complete(cmd *cobra.Command) (err error) {
 }
 
 func (o *tokenOptions) run(f *fleet, _ []string) error {
+	if err := f.importDirectory(); err != nil { // root may read a file that the authority cannot
+		f.warn("%v", err)
+	}
 	token, err := f.NewToken(f.ctx, &o.grant)
 	if err == nil {
 		_, err = fmt.Fprintln(f.Cmd.OutOrStdout(), token.Encode())

@@ -4,7 +4,6 @@ package safefile
 import (
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -24,10 +23,15 @@ func Lock(path string) (*os.File, error) {
 	return dir, nil
 }
 
-// ErrExists is the error for a file that is in the way.
-func ErrExists(path string) error {
-	return fmt.Errorf("%s already exists, and will not be overwritten", path)
+// ErrExists is the error for a file that is in the way. It matches fs.ErrExist.
+func ErrExists(path string) error { return existsError(path) }
+
+type existsError string
+
+func (e existsError) Error() string {
+	return string(e) + " already exists, and will not be overwritten"
 }
+func (existsError) Unwrap() error { return fs.ErrExist }
 
 // Create makes a file that did not exist.
 func Create(path string, data []byte) error {

@@ -92,7 +92,7 @@ func RevokeAgain(tx *store.Tx) error {
 			return err
 		}
 		for _, h := range found {
-			h.Revoked = true
+			h.Expel(time.Now())
 			if err := tx.PutHost(h); err != nil {
 				return err
 			}

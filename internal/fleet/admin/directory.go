@@ -34,11 +34,7 @@ func (a Admin) Found(ctx context.Context, keys *keyring.Keyring, n Network, r Re
 		}
 		// These settings have no time of change, so any from a lighthouse outrank them.
 		trust := &store.Trust{Key: keys.Public(), Network: n.Overlay, CAs: []store.CA{keys.Entry(n.CA, store.CASigning)}}
-		for _, ca := range n.OtherCAs {
-			if !trust.Has(pki.Fingerprint(ca)) {
-				trust.CAs = append(trust.CAs, store.CA{Certificate: pki.EncodeCerts(ca), Fingerprint: pki.Fingerprint(ca), State: store.CAForeign})
-			}
-		}
+		trust.AddForeign(n.OtherCAs)
 		if err := tx.PutTrust(trust); err != nil {
 			return err
 		}
@@ -98,4 +94,34 @@ func writeFirstRules(tx *store.Tx, rules *policy.Rules) error {
 	}
 	rules.Text = fmt.Sprintf(firstRules, &lighthouses, cipher)
 	return nil
+}
+
+// DropOtherCAs ends the trust in some CAs of others. It does nothing to a database that has yet to catch up, whose list would then outrank a later one.
+func (a Admin) DropOtherCAs(ctx context.Context, fingerprints []string) error {
+	err := a.Store.Update(ctx, func(tx *store.Tx) error {
+		if err := CheckCaughtUp(tx); err != nil {
+			return err
+		}
+		return a.changeOtherCAs(tx, nil, fingerprints)
+	})
+	if isDelay(err) {
+		return nil
+	}
+	return err
+}
+
+// ChangeOtherCAs trusts some CAs of others, and drops some.
+func (a Admin) ChangeOtherCAs(ctx context.Context, add []cert.Certificate, drop []string) (head int64, err error) {
+	return a.Grant(ctx, func(tx *store.Tx) error { return a.changeOtherCAs(tx, add, drop) })
+}
+
+func (a Admin) changeOtherCAs(tx *store.Tx, add []cert.Certificate, drop []string) error {
+	trust, err := tx.Trust()
+	if err != nil {
+		return err
+	}
+	trust.AddForeign(add)
+	trust.Drop(drop)
+	trust.Changed = a.later(trust.Changed)
+	return tx.PutTrust(trust)
 }

@@ -54,7 +54,8 @@ func (a Admin) Revoke(ctx context.Context, hosts []string, force bool) (r Revoca
 }
 
 func (a Admin) revoke(tx *store.Tx, h *store.Host, r *Revocation) error {
-	h.Revoked, r.Hosts = true, append(r.Hosts, h)
+	h.Expel(a.Now())
+	r.Hosts = append(r.Hosts, h)
 	if m := h.Membership; m != nil && !slices.ContainsFunc(r.Tokens, func(t *store.Token) bool { return t.Hash == m.Token }) {
 		token, err := tx.Token(m.Token)
 		if err != nil {

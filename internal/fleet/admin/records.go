@@ -41,7 +41,13 @@ func (a Admin) Import(ctx context.Context, r Records) error {
 	if done, err := a.HasImported(ctx, r.Stamp); done || err != nil {
 		return err
 	}
-	return a.Store.Update(ctx, func(tx *store.Tx) error { return a.importRecords(tx, r) })
+	return a.Store.Update(ctx, func(tx *store.Tx) error {
+		// This ends the latest revocations, which would otherwise also hit a successor that the directory now brings.
+		if err := BeginGrant(tx); err != nil && !isDelay(err) {
+			return err
+		}
+		return a.importRecords(tx, r)
+	})
 }
 
 // keyRecords is the part of Records that is about one key.

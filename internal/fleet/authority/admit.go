@@ -158,18 +158,20 @@ func checkKeepsAddress(h *store.Host, token *store.Token) error {
 	return nil
 }
 
-// newcomer returns an empty row for a key that is not on record. No revoked host's address is leased
-// again, so a certificate that has one is taken for an earlier one of that machine.
+// newcomer returns an empty row for a key that is not on record. No revoked host's address is leased again, so a
+// certificate that has one is taken for an earlier one of that machine. So is an earlier one with its name.
 func newcomer(tx *store.Tx, certs []cert.Certificate) (*store.Host, error) {
+	const remedy = "if this certificate is meant to have it, put a copy in the CA's directory"
 	for _, c := range certs {
-		for _, network := range c.Networks() {
-			holders, err := tx.HostsAt(network.Addr())
-			if err != nil {
-				return nil, err
-			}
-			if slices.ContainsFunc(holders, (*store.Host).ShutOut) {
-				return nil, forbid("%s is a revoked host's address: if this certificate is meant to have it, put a copy in the CA's directory", network.Addr())
-			}
+		named, namedErr := tx.HostsNamed(c.Name())
+		at, atErr := tx.HostsAtAny(c.Networks())
+		switch {
+		case namedErr != nil || atErr != nil:
+			return nil, cmp.Or(namedErr, atErr)
+		case slices.ContainsFunc(at, (*store.Host).ShutOut):
+			return nil, forbid("%q has a revoked host's address: %s", c.Name(), remedy)
+		case slices.ContainsFunc(named, func(h *store.Host) bool { return h.Revoked && !c.NotBefore().After(cmp.Or(h.Expelled, h.Changed)) }):
+			return nil, forbid("%q is a revoked host's name: %s", c.Name(), remedy)
 		}
 	}
 	return tx.HostFor(certs[0])

@@ -66,7 +66,7 @@ func (a *authority) publish(tx *store.Tx, last *edition, authorities []config.Ho
 }
 
 func (a *authority) compose(tx *store.Tx, trust *store.Trust, authorities []config.HostPort) (policy.Policy, error) {
-	p := policy.Policy{Authorities: authorities}
+	p := policy.Policy{Authorities: authorities, Dropped: trust.Dropped}
 	for _, ca := range trust.CAs {
 		if ca.State != store.CARetired {
 			p.CAs += ca.Certificate
@@ -80,6 +80,9 @@ func (a *authority) compose(tx *store.Tx, trust *store.Trust, authorities []conf
 		return p, err
 	}
 	p.Rules = *rules
+	if p.Expelled, p.Successors, err = tx.Expulsions(trust); err != nil {
+		return p, err
+	}
 	p.Blocklist, err = tx.PolicyBlocklist(a.Now())
 	return p, err
 }

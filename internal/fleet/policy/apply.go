@@ -12,12 +12,13 @@ import (
 )
 
 // Apply lays the policy over a host's own configuration and credentials, and changes neither.
-// It adds to what they say, and takes away only the CAs that the fleet has retired.
+// It adds to what they say, and takes away only the CAs that the fleet has retired or dropped.
 func (s *Signed) Apply(own *config.Config, m pki.Material) (*config.Config, pki.Material) {
 	cfg := *own
 	m.CAs = slices.Concat(s.Trusted, slices.DeleteFunc(slices.Clone(m.CAs), func(ca cert.Certificate) bool {
-		return slices.Contains(s.Lineage, pki.Fingerprint(ca))
+		return slices.Contains(s.Lineage, pki.Fingerprint(ca)) || slices.Contains(s.Dropped, pki.Fingerprint(ca))
 	}))
+	m.Expelled = s.Expels
 	// Listing a CA is an error in a host's own file. Here it must not keep the other entries from the host.
 	listed := slices.Clone(s.Blocklist)
 	for _, ca := range m.CAs {

@@ -25,6 +25,11 @@ type Policy struct {
 	Rules     Rules    `json:"rules"`
 
 	Revocations Revocations `json:"revocations,omitzero"`
+	Expelled    []Expulsion `json:"expelled,omitempty"`
+	// Successors has the keys, in hex, of the sound hosts that have an expelled one's name or address.
+	Successors []string `json:"successors,omitempty"`
+	// Dropped has the fingerprint of each CA of somebody else's that the fleet has stopped trusting.
+	Dropped []string `json:"dropped,omitempty"`
 }
 
 // Blocks reports whether the blocklist has a certificate. A P-256 signature has a twin, and so two fingerprints.

@@ -80,6 +80,8 @@ type Signed struct {
 	Policy
 	Bytes   []byte             // the header, and then the body
 	Trusted []cert.Certificate // CAs, parsed
+
+	expulsions expulsions
 }
 
 // Sign also opens what it has made, so that no policy is published which a host would refuse.
@@ -122,6 +124,7 @@ func (s *Signed) parse(body []byte) (err error) {
 	if err := json.Unmarshal(body, &s.Policy); err != nil {
 		return err
 	}
+	s.expulsions = indexExpulsions(s.Expelled)
 	if s.Trusted, err = pki.ParseCerts([]byte(s.CAs)); err != nil {
 		return fmt.Errorf("cas: %w", err)
 	}

@@ -29,6 +29,8 @@ type Host struct {
 	// Changed is when Certificate or Membership last did.
 	Changed time.Time `json:"changed"`
 	Revoked bool      `json:"revoked,omitempty"`
+	// Expelled is when "fleet revoke" first named the machine. An entry of a blocklist names only a key.
+	Expelled time.Time `json:"expelled,omitzero"`
 	// Witness says that the host has stored the ledger, as a lighthouse.
 	Witness bool `json:"witness,omitempty"`
 }
@@ -143,6 +145,9 @@ func (h *Host) merge(other *Host) {
 		h.Membership = other.Membership
 	}
 	h.Revoked, h.Witness = h.Revoked || other.Revoked, h.Witness || other.Witness
+	if other.Expelled.After(h.Expelled) {
+		h.Expelled = other.Expelled
+	}
 	for _, theirs := range other.Issued {
 		if ours := h.entry(theirs.Fingerprint); ours != nil {
 			ours.Blocked = ours.Blocked || theirs.Blocked

@@ -30,8 +30,9 @@ var ErrEmpty = errors.New("the fleet's database is empty: start 'laneway fleet s
 // Trust is the fleet's identity and its CAs.
 type Trust struct {
 	Key     policy.Key   `json:"key"`
-	Network netip.Prefix `json:"network"` // from which addresses are leased
-	CAs     []CA         `json:"cas"`     // oldest first
+	Network netip.Prefix `json:"network"`           // from which addresses are leased
+	CAs     []CA         `json:"cas"`               // oldest first
+	Dropped []string     `json:"dropped,omitempty"` // as in policy.Policy
 	Changed time.Time    `json:"changed"`
 }
 

@@ -100,3 +100,34 @@ func (t *Trust) chooseSigning() {
 		}
 	}
 }
+
+// Foreign returns the CAs of others that the fleet trusts.
+func (t *Trust) Foreign() (cas []cert.Certificate) {
+	for _, ca := range t.CAs {
+		if c, err := ca.Cert(); ca.State == CAForeign && err == nil {
+			cas = append(cas, c)
+		}
+	}
+	return cas
+}
+
+// AddForeign trusts those of some CAs that are not among the fleet's already.
+func (t *Trust) AddForeign(cas []cert.Certificate) {
+	for _, ca := range cas {
+		if fingerprint := pki.Fingerprint(ca); !t.Has(fingerprint) {
+			t.CAs = append(t.CAs, CA{Certificate: pki.EncodeCerts(ca), Fingerprint: fingerprint, State: CAForeign})
+			t.Dropped = slices.DeleteFunc(t.Dropped, func(f string) bool { return f == fingerprint })
+		}
+	}
+}
+
+// Drop ends the trust in those of some CAs that are foreign. They are not kept as retired, or rules that name them would admit the fleet's own hosts.
+func (t *Trust) Drop(fingerprints []string) {
+	t.CAs = slices.DeleteFunc(t.CAs, func(ca CA) bool {
+		drop := ca.State == CAForeign && slices.Contains(fingerprints, ca.Fingerprint)
+		if drop {
+			t.Dropped = append(t.Dropped, ca.Fingerprint)
+		}
+		return drop
+	})
+}
