@@ -8,6 +8,6 @@
 
 **Fix.** They take one key for each machine: the one that is online, or else the last to get a certificate. A lighthouse's new key counts only once it has stored the ledger.
 
-**Tried or considered.** Leaving out only expired keys, as the tester proposed, would have left a valid one to stop `rotate-ca`.
+**Tried or considered.** Leaving out only expired keys, as the tester proposed, would have left a valid one to stop `rotate-ca`. Once `cert sign` waited for a ledger, the script failed again: the lighthouse that it had just stopped still counted as online, and so was waited for. The command now waits to see which it is.
 
 **Test.** `TestAMachineWithSeveralKeysIsOneHost`, `TestARestoreDoesNotWaitForALighthousesEarlierKey`.

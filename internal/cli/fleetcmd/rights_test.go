@@ -238,11 +238,10 @@ func TestARestoreDoesNotWaitForALighthousesEarlierKey(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).serve()
 	old, north := r.lighthouse(), r.fromInit("north")
+	old.stop() // and it counts as online for a moment yet
 	r.sign("--name", "north", "--networks", "10.42.0.1/16", "--out-crt", north.file("crt"), "--out-key", north.file("key"))
 	write(t, north.file("rekeyed.yml"), "pki: {cert: "+north.file("crt")+", key: "+north.file("key")+"}")
-	north.join(r.token())
-	old.stop()
-	north.launch()
+	north.join(r.token()).start()
 	r.add("before")
 	backup := r.backUp()
 	r.stop()

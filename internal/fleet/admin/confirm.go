@@ -156,21 +156,41 @@ func (a Admin) Grant(ctx context.Context, f func(*store.Tx) error) (head int64, 
 		return 0, err
 	}
 	var put int64
-	head, err = a.update(ctx, func(tx *store.Tx) error {
+	var replaced []string
+	head, err = a.update(ctx, func(tx *store.Tx) (err error) {
 		if err := BeginGrant(tx); err != nil {
 			return err
 		}
 		before := tx.Head()
-		err := tx.WaivingReplaced(f)
+		if replaced, err = tx.ReplacedKeepers(f); err == nil {
+			err = tx.WaiveAbsent(replaced)
+		}
 		if put = tx.LatestPut(); err != nil || tx.Head() == before {
 			return err
 		}
 		return checkKeeperOnline(tx)
 	})
+	if err == nil && len(replaced) > 0 {
+		err = a.waiveOnceGone(ctx, replaced, put)
+	}
 	if err != nil {
 		return 0, err
 	}
 	return head, a.Confirm(ctx, put)
+}
+
+// waiveOnceGone is for replaced keepers that may have only just stopped, and so count as online for some seconds yet.
+func (a Admin) waiveOnceGone(ctx context.Context, replaced []string, head int64) error {
+	err := a.await(ctx, authorityTime, func(tx *store.Tx) error {
+		if isDelay(checkKeeperOnline(tx)) {
+			return nil
+		}
+		return CheckConfirmed(tx, head)
+	})
+	if err != nil {
+		return err
+	}
+	return a.Store.Update(ctx, func(tx *store.Tx) error { return tx.WaiveAbsent(replaced) })
 }
 
 func checkKeeperOnline(tx *store.Tx) error {

@@ -141,27 +141,41 @@ func (tx *Tx) online(host string) (bool, error) {
 	return reports[host] != nil && reports[host].Online, err
 }
 
-// WaivingReplaced runs f, and gives up each absent keeper for whose address f records a new key.
-// That machine is being reinstalled, and could never store the change that lets it start.
-func (tx *Tx) WaivingReplaced(f func(*Tx) error) error {
+// ReplacedKeepers runs f, and returns the keepers for whose addresses it records a new key.
+func (tx *Tx) ReplacedKeepers(f func(*Tx) error) (hosts []string, err error) {
 	keepers, err := tx.Keepers()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	before := make([][]*Host, len(keepers))
 	for i, k := range keepers {
 		if before[i], err = tx.HostsAt(k.host.Current.Addrs[0]); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if err := f(tx); err != nil {
-		return err
+		return nil, err
 	}
 	for i, k := range keepers {
-		after, hostsErr := tx.HostsAt(k.host.Current.Addrs[0])
-		online, err := tx.online(k.Host)
-		k.Waived = len(after) > len(before[i]) && !online
-		if err := cmp.Or(hostsErr, err, tx.PutLedger(k.Ledger)); err != nil {
+		after, err := tx.HostsAt(k.host.Current.Addrs[0])
+		if err != nil {
+			return nil, err
+		}
+		if len(after) > len(before[i]) {
+			hosts = append(hosts, k.Host)
+		}
+	}
+	return hosts, nil
+}
+
+// WaiveAbsent gives up those of the ReplacedKeepers that are not online.
+// Such a machine is being reinstalled, and could never store the change that lets it start.
+func (tx *Tx) WaiveAbsent(replaced []string) error {
+	for _, host := range replaced {
+		l, ledgerErr := tx.Ledger(host)
+		online, err := tx.online(host)
+		l.Waived = !online
+		if err := cmp.Or(ledgerErr, err, tx.PutLedger(l)); err != nil {
 			return err
 		}
 	}
