@@ -15,7 +15,7 @@ Nebula out of order. The kernel remembers a ring only for a socket with a cached
 | **A send-only socket for each port, connected to loopback** | Kept |
 
 The remembered ring applies whatever the destination, so one such *outlet* serves every peer, and names its source in each send. The listen port has 16, by destination.
-IPv4 cannot set DF for one send, so each comes twice: with DF for lanes, and without for Nebula. Outlets are not handed over at an upgrade.
+IPv4 cannot set DF for one send, so each comes twice: with DF for lanes, and without for Nebula. Outlets are not handed over at an upgrade. [Both of those were mistakes](bugs/route-follows-the-socket.md).
 
 ## What went wrong
 

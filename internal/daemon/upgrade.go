@@ -159,7 +159,7 @@ func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 	served := stopped.dns.Save(mono.Now())
 	state.Conntrack, state.Served = <-changed, served
 	peers := state.NumPeers()
-	state.SendSockets, state.DNS = d.edge.ports.BusySendSockets(), next.dns
+	state.SendSockets, state.DNS = d.edge.ports.UsedSendSockets(), next.dns
 	if err := next.Transfer(state); err != nil {
 		defer d.carryOn(next.answer, err)
 		state.Conntrack, state.Served = stopped.firewall.Save(mono.Now()), served

@@ -79,7 +79,7 @@ type State struct {
 	Waiting []Waiting
 	// Fragmented are the datagrams whose later fragments may still be in the device, the older ones of each queue first.
 	Fragmented []Fragmented
-	// SendSockets are those whose datagrams have yet to leave the host. Their descriptors go with the message, in this order.
+	// SendSockets are those that have been used. Their descriptors go with the message, in this order.
 	SendSockets []SendSocket
 	// DNS is nil unless the host serves it. Its descriptor goes ahead of those.
 	DNS *DNSSocket

@@ -10,30 +10,28 @@ import (
 	"laneway/internal/handover"
 )
 
-// The kernel chooses a transmit ring, and a queue of fq or fq_codel, for each socket. So a successor goes on
-// with those that still have datagrams in the host, or its own would pass them.
+// The kernel chooses a transmit ring, a queue of fq or fq_codel, and in places a route, for each socket. So a successor
+// goes on with those that have been used. Its own datagrams would pass what is queued or on its way, and take untested routes.
 
-// BusySendSockets returns those. The threads that send must have stopped.
-func (p *Ports) BusySendSockets() (busy []handover.SendSocket) {
+// UsedSendSockets returns those. The threads that send must have stopped.
+func (p *Ports) UsedSendSockets() (used []handover.SendSocket) {
 	for row := range p.sendSockets.table {
 		for family := range p.sendSockets.table[row] {
-			for how := range fragmentings {
-				for out := p.sendSockets.table[row][family][how].Load(); out != nil; out = out.next {
-					if !out.empty() {
-						busy = append(busy, handover.SendSocket{
-							FD: out.fd, Row: row, IPv6: out.ipv6, Fragmenting: int(how), Link: int(out.link.Load()), CPU: int(out.cpu.Load()),
-						})
-					}
+			for out := p.sendSockets.table[row][family].Load(); out != nil; out = out.next {
+				if out.used.Load() && !out.orphaned() {
+					used = append(used, handover.SendSocket{
+						FD: out.fd, Row: row, IPv6: out.ipv6, Fragmenting: int(out.how), Link: int(out.link.Load()), CPU: int(out.cpu.Load()),
+					})
 				}
 			}
 		}
 	}
-	return busy
+	return used
 }
 
 // InheritSendSockets puts another process's in place of our own, before anything is sent. It closes the descriptors.
-func (p *Ports) InheritSendSockets(busy []handover.SendSocket) {
-	for _, s := range busy {
+func (p *Ports) InheritSendSockets(used []handover.SendSocket) {
+	for _, s := range used {
 		if err := errors.Join(p.inheritSendSocket(s), unix.Close(s.FD)); err != nil {
 			p.warnOnce(&p.warnedSendSocket, "Cannot take over a sending socket, so what it has queued may be passed", err)
 		}
@@ -42,15 +40,19 @@ func (p *Ports) InheritSendSockets(busy []handover.SendSocket) {
 
 func (p *Ports) inheritSendSocket(s handover.SendSocket) error {
 	o, how := &p.sendSockets, fragmenting(s.Fragmenting)
-	if s.Row < 0 || s.Row >= len(o.table) || how < 0 || how >= fragmentings {
+	if s.Row < 0 || s.Row >= len(o.table) || how < 0 || how >= anyWay {
 		return fmt.Errorf("there is no row %d of kind %d", s.Row, how)
 	}
 	to, family := anchor4, 0
 	if s.IPv6 {
 		to, family = netip.IPv6Loopback(), 1
 	}
+	// The kernel drops the descriptors that we have no room for, and later ones then take their places.
+	if bound, err := BoundTo(s.FD); bound != netip.AddrPortFrom(to, p.numbers[slotOf(s.Row)]) {
+		return errors.Join(fmt.Errorf("the socket of row %d is bound to %s", s.Row, bound), err)
+	}
 	r := Route{Slot: slotOf(s.Row), To: netip.AddrPortFrom(to, discardPort), Local: to, Link: s.Link}
-	out, err := p.addSendSocket(&o.table[s.Row][family][how], &r, how)
+	out, err := p.addSendSocket(&o.table[s.Row][family], &r)
 	if err != nil {
 		return err
 	}
@@ -64,7 +66,8 @@ func (p *Ports) inheritSendSocket(s handover.SendSocket) error {
 	}
 	_ = setBuffer(s.FD, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, o.writeBuffer) // SetBuffers has reported any refusal
 	_, err = unix.Getpeername(s.FD)
-	out.connected = err == nil
+	out.connected, out.how = err == nil, how
+	out.used.Store(true)
 	out.cpu.Store(int32(s.CPU))
 	return unix.Dup3(s.FD, out.fd, unix.O_CLOEXEC)
 }

@@ -28,6 +28,23 @@ func TestSuccessorSendsBehindWhatIsQueued(t *testing.T) {
 			}
 		}
 	}
+	if used := len(p.UsedSendSockets()); used != len(routes) {
+		t.Fatalf("%d sockets are used, want %d", used, len(routes))
+	}
+	opts := options()
+	opts.Mark = 7
+	next := succeed(t, p, opts)
+	for _, r := range routes {
+		out := next.sendSocket(&r)
+		if mark, _ := unix.GetsockoptInt(out.fd, unix.SOL_SOCKET, unix.SO_MARK); out.empty() || mark != 7 {
+			t.Errorf("%+v takes a socket with %d bytes queued, and mark %d", r, unsent(out.fd), mark)
+		}
+	}
+}
+
+// succeed returns the ports of a process that has taken over from p's.
+func succeed(t *testing.T, p *Ports, opts Options) *Ports {
+	t.Helper()
 	dup := func(fd int) int {
 		copied, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
 		if err != nil {
@@ -35,23 +52,14 @@ func TestSuccessorSendsBehindWhatIsQueued(t *testing.T) {
 		}
 		return copied
 	}
-	opts, busy := options(), p.BusySendSockets()
-	if len(busy) != len(routes) {
-		t.Fatalf("%d sockets are busy, want %d", len(busy), len(routes))
-	}
 	for _, s := range p.Sockets() {
 		opts.Inherited = append(opts.Inherited, dup(s.FD()))
 	}
-	for i := range busy {
-		busy[i].FD = dup(busy[i].FD)
+	used := p.UsedSendSockets()
+	for i := range used {
+		used[i].FD = dup(used[i].FD)
 	}
-	opts.Mark = 7
 	next := listen(t, opts)
-	next.InheritSendSockets(busy)
-	for _, r := range routes {
-		out := next.sendSocket(&r)
-		if mark, _ := unix.GetsockoptInt(out.fd, unix.SOL_SOCKET, unix.SO_MARK); out.empty() || mark != 7 {
-			t.Errorf("%+v takes a socket with %d bytes queued, and mark %d", r, unsent(out.fd), mark)
-		}
-	}
+	next.InheritSendSockets(used)
+	return next
 }

@@ -131,7 +131,7 @@ func (p *Ports) open(opts Options) error {
 		return fmt.Errorf("bind lane ports on %s: %w", opts.Host, err)
 	}
 	p.sendSockets.seed = maphash.MakeSeed()
-	p.sendSockets.table = make([][2][fragmentings]atomic.Pointer[sendSocket], listenSendSockets+len(p.numbers)-1)
+	p.sendSockets.table = make([][2]atomic.Pointer[sendSocket], listenSendSockets+len(p.numbers)-1)
 	p.startOffloads(opts)
 	if err := p.SetBuffers(opts.ReadBuffer, opts.WriteBuffer); err != nil {
 		p.log.Warn("Running with the kernel's socket buffers", "error", err)

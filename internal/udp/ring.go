@@ -31,7 +31,7 @@ var kernelReselects = sync.OnceValue(func() bool {
 })
 
 // sendmmsg sends messages through the send socket's one ring.
-func (o *sendSocket) sendmmsg(messages []mmsghdr, now mono.Time) (int, unix.Errno) {
+func (o *sendSocket) sendmmsg(messages []mmsghdr, how fragmenting, now mono.Time) (int, unix.Errno) {
 	reselects, lost := kernelReselects(), false
 	if reselects || o.ipv6 {
 		switch cpu := int32(currentCPU()); {
@@ -44,10 +44,17 @@ func (o *sendSocket) sendmmsg(messages []mmsghdr, now mono.Time) (int, unix.Errn
 	}
 	age := now.Sub(mono.Time(o.renewed.Load()))
 	if lost || o.connected && age >= renewIfEmpty && (reselects && age >= renewAnyway || o.empty()) {
-		return o.renewAndSend(messages, lost || reselects, now)
+		return o.renewAndSend(messages, how, lost || reselects, now)
 	}
 	o.mu.RLock()
-	defer o.mu.RUnlock()
+	if o.suits(how) {
+		defer o.mu.RUnlock()
+		return sendmmsg(o.fd, messages)
+	}
+	o.mu.RUnlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.adapt(how)
 	return sendmmsg(o.fd, messages)
 }
 
@@ -65,9 +72,10 @@ func (o *sendSocket) lostRoute() bool {
 }
 
 // renewAndSend leaves the ring alone if there is a queue, unless it must choose again.
-func (o *sendSocket) renewAndSend(messages []mmsghdr, must bool, now mono.Time) (int, unix.Errno) {
+func (o *sendSocket) renewAndSend(messages []mmsghdr, how fragmenting, must bool, now mono.Time) (int, unix.Errno) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.adapt(how)
 	switch {
 	case o.empty():
 		o.cpu.Store(int32(currentCPU()))
@@ -77,7 +85,7 @@ func (o *sendSocket) renewAndSend(messages []mmsghdr, must bool, now mono.Time) 
 		return sendmmsg(o.fd, messages)
 	}
 	// Setting this option drops the socket's route and ring, and the probe restores the route.
-	// Connecting again would do both, but would also change the socket's IPv6 flow label.
+	// Connecting again would do both, but would also change the socket's hash and IPv6 flow label.
 	_ = unix.SetsockoptInt(o.fd, unix.SOL_SOCKET, unix.SO_DONTROUTE, 0)
 	_ = unix.Sendto(o.fd, nil, unix.MSG_CONFIRM|msgProbe, nil)
 	o.routeless.Store(o.lostRoute())

@@ -14,7 +14,7 @@ import (
 	"laneway/internal/mono"
 )
 
-// listenSendSockets is how many send sockets of each kind share the listen port's destinations.
+// listenSendSockets is how many send sockets of each family share the listen port's destinations.
 const listenSendSockets = 16
 
 const (
@@ -22,18 +22,6 @@ const (
 	spareFiles = 128
 	// reopenGap is how long stand-ins serve after a send socket could not be opened.
 	reopenGap = time.Second
-)
-
-// fragmenting is how a send socket treats a datagram that is too long for its path.
-type fragmenting int
-
-const (
-	// byPathMTU leaves it to the kernel, which learns from ICMP.
-	byPathMTU fragmenting = iota
-	never
-	// byRouters needs no ICMP. IPv6 has nothing like it.
-	byRouters
-	fragmentings
 )
 
 // anchor4 is the loopback address of IPv4 send sockets. Nobody is likely to listen on it.
@@ -46,6 +34,10 @@ var anchor4 = netip.AddrFrom4([4]byte{127, 76, 87, 1})
 // socket, but then does so whatever the destination. So a send socket is bound and
 // connected to a loopback address, where it takes no arrivals from the receiving
 // sockets, and each send names its real source and destination.
+//
+// The kernel also gives a connected socket's datagrams a random hash of the socket's own. VXLAN, and a
+// host that forwards for its containers, choose a route by that and not by the ports. So all that
+// is sent on a path takes one socket, or a probe would not take the route that it vouches for.
 type sendSocket struct {
 	fd   int
 	ipv6 bool
@@ -58,8 +50,14 @@ type sendSocket struct {
 	link atomic.Int32
 	next *sendSocket
 
-	// mu is held shared for a send, and exclusively for one that renews the ring.
+	// used says that this process or an earlier one has sent on the socket.
+	used atomic.Bool
+	// usualDiscovery is IP_MTU_DISCOVER as the host's settings have it.
+	usualDiscovery int
+
+	// mu is held shared for a send, and exclusively for one that renews the ring or changes how.
 	mu      sync.RWMutex
+	how     fragmenting
 	renewed atomic.Int64
 	cpu     atomic.Int32 // whose ring is in use
 	// routeless says that the last renewal could not restore the route.
@@ -69,9 +67,8 @@ type sendSocket struct {
 // sendSockets is all the sockets that send.
 type sendSockets struct {
 	seed maphash.Seed
-	// table has the listen port's rows, then one for each pool port. A row is
-	// indexed by family, then by fragmenting.
-	table [][2][fragmentings]atomic.Pointer[sendSocket]
+	// table has the listen port's rows, then one for each pool port. A row is indexed by family.
+	table [][2]atomic.Pointer[sendSocket]
 	// narrow is what SetNarrow was given.
 	narrow atomic.Pointer[map[netip.Addr]bool]
 	// standIns has each slot's receiving socket. Until retryAt, no send socket is opened.
@@ -107,15 +104,12 @@ func slotOf(row int) int { return max(0, row-listenSendSockets+1) }
 func (p *Ports) openSendSockets() {
 	p.sendSockets.standIns = make([]sendSocket, len(p.numbers))
 	for slot := range p.numbers {
-		p.sendSockets.standIns[slot] = sendSocket{fd: p.receiver(slot).fd, ipv6: p.host.Is6()}
+		p.sendSockets.standIns[slot] = sendSocket{fd: p.receiver(slot).fd, ipv6: p.host.Is6(), how: anyWay}
 	}
 	for row := range p.sendSockets.table {
 		for _, to := range []netip.Addr{anchor4, netip.IPv6Loopback()} {
 			if p.reaches(to) {
-				r := Route{Slot: slotOf(row), To: netip.AddrPortFrom(to, discardPort)}
-				p.sendSocketIn(row, &r)
-				r.DontFragment = true
-				p.sendSocketIn(row, &r)
+				p.sendSocketIn(row, &Route{Slot: slotOf(row), To: netip.AddrPortFrom(to, discardPort)})
 			}
 		}
 	}
@@ -126,31 +120,17 @@ func (p *Ports) reaches(to netip.Addr) bool {
 	return to.IsValid() && (to.Is4() == p.host.Is4() || p.host == netip.IPv6Unspecified())
 }
 
-// SetNarrow takes the destinations for which the kernel has learnt a path MTU. It files that under
-// the route that it would choose, so datagrams that are held to another link would go on being too long.
-func (p *Ports) SetNarrow(narrow map[netip.Addr]bool) { p.sendSockets.narrow.Store(&narrow) }
-
-func (o *sendSockets) fragmenting(r *Route) fragmenting {
-	if r.DontFragment {
-		return never
-	} else if narrow := o.narrow.Load(); r.Link != 0 && r.To.Addr().Is4() && narrow != nil && (*narrow)[r.To.Addr()] {
-		return byRouters
-	}
-	return byPathMTU
-}
-
 func (p *Ports) sendSocketIn(row int, r *Route) *sendSocket {
 	o, family := &p.sendSockets, 0
 	if r.To.Addr().Is6() {
 		family = 1
 	}
-	how := o.fragmenting(r)
-	entry := &o.table[row][family][how]
+	entry := &o.table[row][family]
 	if out := entry.Load().find(r.fits); out != nil {
 		return out
 	}
 	if now := mono.Now(); int64(now) >= o.retryAt.Load() {
-		out, err := p.addSendSocket(entry, r, how)
+		out, err := p.addSendSocket(entry, r)
 		if err == nil {
 			return out
 		}
@@ -168,14 +148,14 @@ func (p *Ports) sendSocketIn(row int, r *Route) *sendSocket {
 func (r *Route) fits(out *sendSocket) bool { return out.link.Load() == r.boundLink() }
 
 // addSendSocket opens the one that an entry lacks for r.
-func (p *Ports) addSendSocket(entry *atomic.Pointer[sendSocket], r *Route, how fragmenting) (*sendSocket, error) {
+func (p *Ports) addSendSocket(entry *atomic.Pointer[sendSocket], r *Route) (*sendSocket, error) {
 	o := &p.sendSockets
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if out := entry.Load().find(r.fits); out != nil {
 		return out, nil
 	}
-	out, err := p.openSendSocket(r, how)
+	out, err := p.openSendSocket(r)
 	if err != nil {
 		return nil, err
 	}
@@ -217,7 +197,7 @@ func (o *sendSocket) orphaned() bool {
 	return errors.Is(err, unix.ENODEV)
 }
 
-func (p *Ports) openSendSocket(r *Route, how fragmenting) (*sendSocket, error) {
+func (p *Ports) openSendSocket(r *Route) (*sendSocket, error) {
 	out, anchor := &sendSocket{ipv6: r.To.Addr().Is6()}, anchor4
 	if out.ipv6 {
 		anchor = netip.IPv6Loopback()
@@ -231,15 +211,7 @@ func (p *Ports) openSendSocket(r *Route, how fragmenting) (*sendSocket, error) {
 	}
 	set(unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 	set(unix.IPPROTO_IP, unix.IP_FREEBIND, 1)
-	switch {
-	case how == never && out.ipv6: // The probing mode sets DF and ignores ICMP: a path's MTU is found by probes (RFC 8899).
-		set(unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
-		set(unix.IPPROTO_IPV6, unix.IPV6_DONTFRAG, 1)
-	case how == never:
-		set(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
-	case how == byRouters:
-		set(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DONT)
-	}
+	out.usualDiscovery, _ = unix.GetsockoptInt(out.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER)
 	auto, _ := unix.GetsockoptInt(out.fd, unix.IPPROTO_IPV6, unix.IPV6_AUTOFLOWLABEL)
 	out.labels = auto != 0
 	peer := anchor

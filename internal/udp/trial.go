@@ -16,7 +16,7 @@ import (
 func (p *Ports) Try(from, to netip.AddrPort, held int) (link int, err error) {
 	r := Route{Slot: max(0, slices.Index(p.numbers, from.Port())), Local: from.Addr(), Link: held, To: to}
 	p.sendSockets.mu.Lock()
-	out, err := p.openSendSocket(&r, byPathMTU)
+	out, err := p.openSendSocket(&r)
 	p.sendSockets.mu.Unlock()
 	if err != nil {
 		return 0, err

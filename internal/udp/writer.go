@@ -33,8 +33,8 @@ func (t GSOBatch) datagrams() int {
 	return (len(t.Data) + t.Segment - 1) / t.Segment
 }
 
-// Route is where datagrams leave from and go to. Those with the same Slot, To and
-// DontFragment leave the host in the order of the calls that sent them.
+// Route is where datagrams leave from and go to. Those with the same Slot, Link and To
+// leave the host by one route, in the order of the calls that sent them.
 type Route struct {
 	// Slot is the index of the source port in Ports.Numbers.
 	Slot int
@@ -135,7 +135,10 @@ func (w *Writer) setRoute(r Route, now mono.Time) error {
 }
 
 func (w *Writer) send(out *sendSocket, batches []GSOBatch, now mono.Time) (dropped int) {
-	gso := w.ports.features.GSO
+	gso, how := w.ports.features.GSO, w.ports.sendSockets.fragmenting(&w.route, batches)
+	if !out.used.Load() {
+		out.used.Store(true)
+	}
 	for at := (cursor{}); at.batch < len(batches); {
 		var count int
 		count, at = w.fill(batches, at, gso)
@@ -143,7 +146,7 @@ func (w *Writer) send(out *sendSocket, batches []GSOBatch, now mono.Time) (dropp
 		// After a partial send, the next call starts with the message that
 		// failed, and so reports why.
 		for next := 0; next < count; {
-			sent, errno := out.sendmmsg(w.headers[next:count], now)
+			sent, errno := out.sendmmsg(w.headers[next:count], how, now)
 			slot := &w.slots[next]
 			switch {
 			case errno == 0:

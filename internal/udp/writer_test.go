@@ -150,7 +150,11 @@ func TestDontFragment(t *testing.T) {
 	opts.Host = netip.IPv6Unspecified()
 	p := listen(t, opts)
 	w, batches := p.NewWriter(), []GSOBatch{{make([]byte, 2900), 1400}}
-	for _, addr := range []netip.Addr{loopback4, loopback6} {
+	for _, addr := range []netip.Addr{loopback4, loopback6, loopback4, loopback6} { // so that each socket changes both ways
+		if dropped := w.Write(Route{To: netip.AddrPortFrom(addr, p.Numbers()[1])}, batches); dropped != 0 {
+			t.Fatalf("to %v, in fragments: dropped %d: %v", addr, dropped, w.Err())
+		}
+		expect(t, p.receiver(1), batches)
 		if dropped := w.Write(Route{To: netip.AddrPortFrom(addr, p.Numbers()[1]), DontFragment: true}, batches); dropped != 2 || !errors.Is(w.Err(), unix.EMSGSIZE) {
 			t.Errorf("to %v: dropped %d: %v", addr, dropped, w.Err())
 		}

@@ -13,7 +13,7 @@ const maxRights = 253
 // line is the stream between the two processes, which can carry descriptors too. The kernel closes those that an earlier release does not ask for.
 type line struct {
 	*net.UnixConn
-	// outgoing go with the next write, and incoming have come with all reads so far.
+	// outgoing go with the next bytes written, and incoming have come with all reads so far.
 	outgoing, incoming []int
 }
 
@@ -31,11 +31,13 @@ func newLine(fd int) (*line, error) {
 // Write goes on without the descriptors if the kernel refuses them.
 func (l *line) Write(b []byte) (int, error) {
 	sent := 0
-	if len(l.outgoing) > 0 {
-		if n, _, err := l.WriteMsgUnix(b, unix.UnixRights(l.outgoing[:min(len(l.outgoing), maxRights)]...), nil); err == nil {
-			sent = n
+	for len(l.outgoing) > 0 && sent < len(b) {
+		rights := l.outgoing[:min(len(l.outgoing), maxRights)]
+		if _, _, err := l.WriteMsgUnix(b[sent:sent+1], unix.UnixRights(rights...), nil); err != nil {
+			l.outgoing = nil
+			break
 		}
-		l.outgoing = nil
+		l.outgoing, sent = l.outgoing[len(rights):], sent+1
 	}
 	n, err := l.UnixConn.Write(b[sent:])
 	return sent + n, err
