@@ -75,6 +75,7 @@ type State struct {
 	PathFailed time.Duration
 	// FirstCalls are handshakes to hosts that have no tunnel yet, and so may run Nebula.
 	FirstCalls []FirstCall
+	LastWays   []LastWay
 	// Waiting are the packets that wait for a tunnel.
 	Waiting []Waiting
 	// Fragmented are the datagrams whose later fragments may still be in the device, the older ones of each queue first.
@@ -83,6 +84,12 @@ type State struct {
 	SendSockets []SendSocket
 	// DNS is nil unless the host serves it. Its descriptor goes ahead of those.
 	DNS *DNSSocket
+}
+
+// LastWay is how a peer was reached until it fell silent. Path is zero if that was by a relay.
+type LastWay struct {
+	Addr netip.Addr
+	Path Path
 }
 
 // DNSSocket is where a lighthouse's queries wait. Configured is the address that it was opened for.

@@ -3,6 +3,7 @@ package lanes
 import (
 	"laneway/internal/candidates"
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
@@ -25,3 +26,16 @@ func (m *Manager) Signal(t *plane.Tunnel, msg wire.LaneMessage, now mono.Time) {
 
 // NATSessions counts those that lanes.nat.sessions bounds.
 func (m *Manager) NATSessions(now mono.Time) int { return m.host.Sessions.Len(now) }
+
+// Poll asks a silent peer for a sign of life by other paths than the base's. It answers on each, and neither host begins a search.
+func (m *Manager) Poll(t *plane.Tunnel, now mono.Time) {
+	k := m.links[t]
+	if k == nil || k.relayed() {
+		return
+	}
+	if routes := append(k.paths.Alternates(), k.paths.NextPoolRoute(k.sessions(now))); k.host.Budget.Spend(path.Handshake, len(routes), 0, now) {
+		for _, route := range routes {
+			k.send(route, &wire.Punch{}, 0, now)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/mono"
+	"laneway/internal/pki"
 	"laneway/internal/wire"
 )
 
@@ -144,4 +145,12 @@ func appendCalculated(dst []netip.AddrPort, rules []config.CalculatedRemote, hos
 		dst = append(dst, netip.AddrPortFrom(addr, rule.Port))
 	}
 	return dst
+}
+
+// CanFind reports whether a peer that has a tunnel could be found without it: the config or a lighthouse names it, or it reports to this host.
+func (d *Discovery) CanFind(peer *pki.Peer) bool {
+	return d.SendsUpdates(peer) || slices.ContainsFunc(peer.Addrs, func(host netip.Addr) bool {
+		h := d.hints.byHost[host]
+		return d.IsStatic(host) || h != nil && slices.ContainsFunc(h.reports, func(r report) bool { return d.IsLighthouse(r.source) })
+	})
 }

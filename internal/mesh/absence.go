@@ -6,6 +6,8 @@ import (
 
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
+	"laneway/internal/timer"
+	"laneway/internal/wire"
 )
 
 // A server or a lighthouse speaks only when it is spoken to, so no packet of its own goes unanswered when a host vanishes.
@@ -41,10 +43,39 @@ func (l *liveness) poll(t *hostmap.Tunnel, now mono.Time) (vanished bool) {
 			return false
 		}
 	}
-	p.polls++
+	if p.polls++; p.polls > 1 {
+		l.lanes.Poll(t.Tunnel, now)
+	}
 	l.Out.Test(t, now)
 	p.seen.Spoke = t.Activity().Spoke
 	return false
+}
+
+// endVanished ends the tunnels of a peer that answers no poll. One that could not be found again is not told:
+// if it does hear us, it would stop keeping its NAT open.
+func (l *liveness) endVanished(t *hostmap.Tunnel, now mono.Time) {
+	if l.dialer.RememberWay(t) {
+		l.lifecycle.remove(t, "no answer", now)
+	} else {
+		l.lifecycle.closePeer(t.Peer, "no answer", now)
+	}
+}
+
+// keepNATOpen takes a primary that is to end because its peer is silent. With no lighthouse, nothing could ask this host to let a static peer
+// in again. So its punches go on until that has a tunnel.
+func (l *liveness) keepNATOpen(t *hostmap.Tunnel, now mono.Time) {
+	if c := l.lanes.Candidates(t.Tunnel); c == nil || c.OwnNAT == wire.NoNAT {
+		return
+	}
+	var next *timer.Timer
+	peer, way := t.Peer.Addr, t.Path()
+	next = l.Timers.New(func(now mono.Time) {
+		if cfg := l.Self.Config; cfg.Punchy.Punch && len(cfg.Lighthouse.Hosts) == 0 && l.discovery.IsStatic(peer) && l.Table.Primary(peer) == nil {
+			l.sendPunch(way, now)
+			next.Set(hostmap.OnGrid(now.Add(cfg.Timers.ConnectionAlive)))
+		}
+	})
+	next.Set(now)
 }
 
 // isNamed reports whether this host calls a peer because its config says so. Such tunnels cannot pile up,

@@ -149,7 +149,7 @@ func (l *liveness) check(t *hostmap.Tunnel, now mono.Time) {
 		return
 	}
 	if l.poll(t, now) {
-		l.lifecycle.closePeer(t.Peer, "no answer", now)
+		l.endVanished(t, now)
 		return
 	}
 	l.schedule(t, now)
@@ -207,9 +207,13 @@ func (l *liveness) punch(t *hostmap.Tunnel, spoke bool, now mono.Time) {
 		paths = append(paths, l.lanes.Standby(t.Tunnel, l.standbyPaths(t), now)...)
 	}
 	for _, to := range paths {
-		l.Out.Count.Punches++
-		l.Plane.SendRaw(to, []byte{1}, now)
+		l.sendPunch(to, now)
 	}
+}
+
+func (l *liveness) sendPunch(to plane.Path, now mono.Time) {
+	l.Out.Count.Punches++
+	l.Plane.SendRaw(to, []byte{1}, now)
 }
 
 // standbyPaths returns how many spare paths a peer is shown. Any lighthouse can have this host open more, so they share
@@ -329,6 +333,8 @@ func (l *liveness) retest(t *hostmap.Tunnel, now mono.Time) {
 		p.heard, p.silent = heard, 0
 	}
 	if p.silent >= l.relays.Patience(t) {
+		l.dialer.RememberWay(t)
+		l.keepNATOpen(t, now)
 		l.relays.SayGoodbye(t, now)
 		l.lifecycle.remove(t, "no answer", now)
 		return

@@ -12,6 +12,6 @@ there is something to send.
 
 **Not done.** Trying our own relays for every host that lists none. That would send each scan and each call to a dead host through the relays, and relay pairs that never asked for it.
 
-**Left.** After a minute with nothing to send, or a restart, the host has no way to that peer, as with Nebula.
+**Left.** After a restart, the host has no way to that peer, as with Nebula. After a silence [it now has](idle-spoke-is-lost-for-good.md).
 
 **Test.** `TestHostThatWasCalledByItsRelayCallsBackThatWay`, in `internal/sim`. Its outage and its dead relay fail without the fix. Its clean stop and its renewal pass either way, and only the scripts show those.

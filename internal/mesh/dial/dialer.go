@@ -8,6 +8,7 @@
 //	reply.go       message 2
 //	linger.go      a dial that is needed no longer
 //	relocate.go    the search for a peer that has stopped answering
+//	last_ways.go   where such a peer was, once its tunnel has ended
 //	own_relays.go  the tunnels to the relays at which peers seek this host
 package dial
 
@@ -71,6 +72,7 @@ type Dialer struct {
 	byIndex   map[wire.Index]*Dial
 	failures  failures
 	departed  departed
+	lastWays  lastWays
 	ownRelays ownRelays
 	// inherited holds another process's dials until Resume.
 	inherited []inheritedDial
@@ -84,6 +86,7 @@ type Dialer struct {
 func New(env hostmap.Env, mesh Mesh, gate *admit.Gate, discovery *lighthouse.Discovery) *Dialer {
 	d := &Dialer{Env: env, mesh: mesh, gate: gate, discovery: discovery, byAddr: map[netip.Addr]*Dial{}, byIndex: map[wire.Index]*Dial{}}
 	d.failures.expiry = env.Timers.New(d.failures.expire)
+	d.lastWays.byPeer = map[netip.Addr]plane.Path{}
 	d.departed.check = env.Timers.New(d.forgetUnwanted)
 	d.ownRelays.check = env.Timers.New(d.dialMissingRelays)
 	return d
@@ -267,12 +270,12 @@ func (d *Dialer) ask(dl *Dial, now mono.Time) {
 
 // located reports whether there is anywhere to send a message 1 for addr.
 func (d *Dialer) located(addr netip.Addr) bool {
-	return d.Table.Primary(addr) != nil || len(d.discovery.Candidates(addr))+len(d.relaysTo(addr)) > 0
+	return d.Table.Primary(addr) != nil || len(d.remotes(addr))+len(d.relaysTo(addr)) > 0
 }
 
 // spread sends message 1 to the addresses that this attempt has not yet tried, and by relay.
 func (d *Dialer) spread(dl *Dial, now mono.Time) {
-	remotes := d.discovery.Candidates(dl.addr)
+	remotes := d.remotes(dl.addr)
 	current := d.Table.Primary(dl.addr)
 	direct := current != nil && !current.Relayed()
 	if d.relayFirst(dl, now) {
@@ -288,6 +291,8 @@ func (d *Dialer) spread(dl *Dial, now mono.Time) {
 		if base := current.BasePath(); base != current.Path() && base.Addr != dl.wrong && dl.attempts > 1 {
 			d.send(dl, base, now)
 		}
+	} else if last := d.lastWays.byPeer[dl.addr]; last.Port != 0 && slices.Contains(remotes, last.Addr) { // its NAT admits that port alone
+		d.send(dl, last, now)
 	}
 	for _, remote := range remotes {
 		if !slices.Contains(dl.tried, remote) {
@@ -420,6 +425,7 @@ func (d *Dialer) Satisfy(t *hostmap.Tunnel, now mono.Time) {
 	}
 	for _, addr := range t.Cert.Addrs {
 		d.failures.forget(addr)
+		d.lastWays.forget(addr)
 		if dl := d.byAddr[addr]; dl != nil {
 			d.linger(dl, Lingering, now)
 			dl.release(t, now)

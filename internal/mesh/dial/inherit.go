@@ -11,6 +11,7 @@ import (
 	"laneway/internal/handshake"
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
+	"laneway/internal/underlay"
 )
 
 // SavePeer notes the dial to a peer. Its message is handed over if the peer may already send on the tunnel that it makes.
@@ -108,5 +109,22 @@ func (d *Dialer) resume(old inheritedDial, now mono.Time) {
 	d.try(dl, now)
 	if t == nil {
 		d.ask(dl, now)
+	}
+}
+
+// SaveLastWays lists them oldest first.
+func (d *Dialer) SaveLastWays() (saved []handover.LastWay) {
+	for _, peer := range d.lastWays.order {
+		saved = append(saved, handover.LastWay{Addr: peer, Path: d.lastWays.byPeer[peer].Save()})
+	}
+	return saved
+}
+
+// InheritLastWays takes what SaveLastWays returned.
+func (d *Dialer) InheritLastWays(saved []handover.LastWay) {
+	for _, last := range saved {
+		if way, direct := underlay.InheritDirect(last.Path, len(d.Self.Ports)); direct || way == (underlay.Path{}) {
+			d.lastWays.add(last.Addr, way)
+		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 // relaysTo returns the relays to dial a host by. One that lists none, yet was on a relay, had dialled us by one of ours.
 func (d *Dialer) relaysTo(addr netip.Addr) []netip.Addr {
 	listed, dl := d.discovery.Relays(addr), d.byAddr[addr]
-	if len(listed) == 0 && (d.relayed(addr) || dl != nil && dl.byRelay) {
+	if len(listed) == 0 && (d.relayed(addr) || d.lastWays.relayed(addr) || dl != nil && dl.byRelay) {
 		listed = slices.Clone(d.Self.Config.Relay.Relays)
 	}
 	// A renewal must work wherever the old tunnel does.
