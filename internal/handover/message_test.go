@@ -20,7 +20,7 @@ const released = "testdata/version1.gob"
 var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotAfter"),
 	cmpopts.IgnoreFields(Lane{}, "Pace"),
-	cmpopts.IgnoreFields(State{}, "FirstCalls"),
+	cmpopts.IgnoreFields(State{}, "FirstCalls", "LastWays"),
 	cmpopts.IgnoreFields(Order{}, "Streams", "Channels", "HeldFrames"),
 	cmpopts.IgnoreFields(Setup{}, "Blocklists", "Paths", "Fleet"),
 	cmpopts.IgnoreFields(Call{}, "CallBack", "Control", "Data"),

@@ -75,6 +75,7 @@ type Controller struct {
 	bursts     dispersion
 	round      round
 	queue      pathQueue
+	level      level
 	// full says that the window or the pace was the last round's limit.
 	full bool
 	// These are rates: the last round's, the smoothed one, and the highest that this has lately been.
@@ -145,7 +146,7 @@ func (c *Controller) Update(f Feedback, now mono.Time) {
 }
 
 func (c *Controller) beginRound(f Feedback, now mono.Time) {
-	c.round = round{began: now, from: f.Arrived, shortest: forever, peak: f.InFlight}
+	c.round = round{began: now, from: f.Arrived, shortest: forever, quickest: forever, peak: f.InFlight}
 }
 
 // calm returns the longest queue that is too short to be dropping.
@@ -171,6 +172,8 @@ func (c *Controller) endRound(now mono.Time) {
 
 	c.full = r.backlogged && used > c.size/2
 	switch {
+	case c.rerouted(rate, now.Sub(r.began)):
+		c.takeLongerRoute(carried)
 	case r.began == c.recovery:
 	case c.overflowed():
 		c.backOff(carried, used)

@@ -28,7 +28,7 @@ func mean(c *bottleneck.Case) (m bottleneck.Outcome) {
 }
 
 func TestAPathIsFilledWithoutFloodingIt(t *testing.T) {
-	lower := map[string]float64{"cross": 85, "cross40": 80, "longer-route": 70, "shallow-runs": 70}
+	lower := map[string]float64{"cross": 85, "cross40": 80, "shallow-runs": 70}
 	for _, c := range bottleneck.Alone {
 		t.Run(c.Name, func(t *testing.T) {
 			t.Parallel()

@@ -32,6 +32,9 @@ func (l *least) record(d time.Duration) time.Duration {
 
 func (l *least) value() time.Duration { return slices.Min(l[:]) }
 
+// raise makes the minimum longer by d.
+func (l *least) raise(d time.Duration) { *l = least{l.value() + d, forever, forever} }
+
 func (l *least) age() { *l = least{forever, l[0], l[1]} }
 
 // delays estimates the round trip, and the queue on the way out.

@@ -15,7 +15,9 @@ type round struct {
 	// shortest and longest are of the queue. A pause or a burst delays some datagrams, but only a full path delays all.
 	shortest, longest time.Duration
 	sum               time.Duration
-	samples           int
+	// quickest is the shortest, with no allowance for a burst.
+	quickest time.Duration
+	samples  int
 	// The bytes acked arrived between these times on the peer's clock.
 	acked    int
 	from, to mono.Time
@@ -34,7 +36,7 @@ func (r *round) add(f Feedback, queue, withBurst time.Duration, calm bool) {
 	r.acked += f.Acked + f.Spurious
 	if f.Sent != 0 {
 		r.shortest, r.longest = min(r.shortest, queue), max(r.longest, withBurst)
-		r.sum, r.samples = r.sum+queue, r.samples+1
+		r.quickest, r.sum, r.samples = min(r.quickest, withBurst), r.sum+queue, r.samples+1
 		r.to, r.backlogged = f.Arrived, r.backlogged || f.Backlogged
 	}
 }

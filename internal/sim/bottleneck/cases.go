@@ -42,6 +42,8 @@ var Alone = []Case{
 	{Name: "ecn", Link: Link{Mbit: 200, RTT: 10 * ms, Queue: 50 * ms, Mark: 2 * ms}},
 	{Name: "pauses", Link: Link{Mbit: 500, RTT: ms / 5, Queue: 5 * ms, Pause: 5 * ms}},
 	{Name: "longer-route", Link: Link{Mbit: 100, RTT: 10 * ms, Queue: 50 * ms, Reroute: 20 * ms, Loss: 0.001}},
+	{Name: "longer-lossy-route", Link: Link{Mbit: 50, RTT: 20 * ms, Queue: 50 * ms, Reroute: 12 * ms, Loss: 0.01}, Length: 40 * time.Second},
+	{Name: "far-longer-route", Link: Link{Mbit: 300, RTT: 20 * ms, Queue: 50 * ms, Reroute: 60 * ms, Loss: 0.005}, Length: 40 * time.Second},
 	{Name: "shorter-route", Link: Link{Mbit: 100, RTT: 60 * ms, Queue: 50 * ms, Reroute: -20 * ms}},
 	{Name: "drift", Link: Link{Mbit: 20, RTT: 20 * ms, Queue: 100 * ms, Drift: 200e-6, Loss: 0.001}, Length: 10 * time.Minute},
 	{Name: "eight-lanes", Link: Link{Mbit: 200, RTT: 10 * ms, Queue: 100 * ms}, Ours: 8},
