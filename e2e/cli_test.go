@@ -67,9 +67,22 @@ func TestCLIShowsAMixedFleet(t *testing.T) {
 		return nil
 	})
 
-	peers := []string{`host1 .* laneway .*:4242 +8/8 +[0-9.]+ Mbit/s .* ms`, `host2 .* nebula .*:4242 +- +[0-9.]+ Mbit/s .* ms`}
-	wantOutput(t, a.command(0, "status"), peers...)
-	wantOutput(t, a.command(0, "top", "-c", "2", "--interval", "10ms"), peers...)
+	for _, command := range [][]string{{"status"}, {"top", "-c", "2", "--interval", "10ms"}} {
+		// A stall moves the base, and it can then lead to any port of the peer's.
+		before := a.peer(b)
+		shown := a.command(0, command...)
+		after := a.peer(b)
+		remotes := []string{before.Base.Remote.String(), after.Base.Remote.String()}
+		for _, m := range after.Moves {
+			if _, to, _ := strings.Cut(m.To, "->"); m.Lane == 0 && to != "" {
+				remotes = append(remotes, to)
+			}
+		}
+		wantOutput(t, shown, `host1 .* laneway .*(`+strings.Join(remotes, "|")+`) +8/8 +[0-9.]+ Mbit/s .* ms`, `host2 .* nebula .*:4242 +- +[0-9.]+ Mbit/s .* ms`)
+		if len(after.Moves) == 0 && after.Base.Remote.Port() != 4242 {
+			t.Errorf("nothing has moved, but the base leads to %s", after.Base.Remote)
+		}
+	}
 	wantOutput(t, a.command(0, "status", "host1"), `^base +up +\d+ > \d+`, `^8 +up +\d+ > \d+ .*%`)
 	wantOutput(t, a.command(0, "status", old.Host.Overlay.String()), "no lanes +the peer runs Nebula")
 	wantOutput(t, a.command(1, "status", "host9"), `no tunnel to a peer named "host9"`)
