@@ -31,7 +31,7 @@ type requests struct {
 	retry path.Backoff
 	// obeyed is the time up to which the peer's have been paid for.
 	obeyed mono.Time
-	// named is how many ports the last of them named.
+	// named is the most ports that one of them has named.
 	named int
 }
 
@@ -113,7 +113,7 @@ func (ps *Set) Grant(msg *wire.OpenPaths, now mono.Time) (routes []underlay.Path
 		return nil
 	}
 	r.obeyed = max(r.obeyed, now.Add(-(openBurst-1)*openGap)).Add(openGap)
-	r.named = len(msg.Ports)
+	r.named = max(r.named, min(len(msg.Ports), maxNamed)) // a later request names only those that the peer still lacks
 	room := ps.room(now)
 	open := func(route underlay.Path) bool {
 		if !msg.Urgent && !ps.host.Sessions.holds(route) {

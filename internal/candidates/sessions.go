@@ -60,10 +60,14 @@ func ForSpeed(flows, width int) int {
 func (ps *Set) Brief(lanes int, overdue bool, now mono.Time) Limit {
 	const spareSessions = 7
 	sound := max(2*lanes-1, leastPool)
+	most := ps.Lasting(lanes, now).most
+	if ps.OwnNAT != wire.NoNAT && ps.requests.named >= spareSessions { // the paths to the peer's pool are the spares
+		most = min(most, max(sound, ps.Pairs[0].reach))
+	}
 	if ps.OwnNAT == wire.NoNAT || overdue {
 		sound += spareSessions
 	}
-	return Limit{sound: sound, most: ps.Lasting(lanes, now).most}
+	return Limit{sound: sound, most: most}
 }
 
 // Lasting returns the Limit of a search that goes on while the tunnel still works.

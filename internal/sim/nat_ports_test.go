@@ -86,6 +86,19 @@ func TestStallsTakeNoMoreNATSessions(t *testing.T) {
 	})
 }
 
+func TestStallsOfHalfASecondTakeNoMoreNATSessions(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		s.Net.Links = []sim.Link{{Rate: 30e6, Delay: 5 * ms, Queue: 20 * ms}}
+		_, sessions := s.download(4, config.OpenOnDemand)
+		for range 4 {
+			s.run(time.Duration(1000+s.Rand.IntN(900)) * ms)
+			s.Hosts()[0].Pause(500 * ms)
+		}
+		s.run(2 * second)
+		s.want(len(sessions) <= 24, "the download took %d of the NAT's sessions", len(sessions))
+	})
+}
+
 // Its flows are many enough for more lanes, but no path holds them back.
 func TestAModestLoadOpensNoMoreLanes(t *testing.T) {
 	for name, trouble := range map[string]func(scene){
