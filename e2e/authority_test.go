@@ -146,7 +146,14 @@ func TestHostsFollowAnAuthorityThatHasMoved(t *testing.T) {
 
 func TestTheLastReleaseKeepsItsLanesWithAJoinedHost(t *testing.T) {
 	t.Parallel()
-	released, err := binaries.Released(binaries.LastRelease)
+	for commit, refusal := range map[string]string{binaries.LastRelease: "no lighthouse knows that name", "da8302b": "no lighthouse answers for names"} {
+		t.Run(commit, func(t *testing.T) { keepsLanesWithAJoinedHost(t, commit, refusal) })
+	}
+}
+
+func keepsLanesWithAJoinedHost(t *testing.T, commit, refusal string) {
+	t.Parallel()
+	released, err := binaries.Released(commit)
 	check(t, err)
 	f := newManagedFleet(t, lab.Options{}, "--allow", "any")
 	old := f.lighthouse
@@ -156,7 +163,7 @@ func TestTheLastReleaseKeepsItsLanesWithAJoinedHost(t *testing.T) {
 	a.reach(old)
 	defer startLoad(t, a.v4(), old.v4(), modestTCP, modestUDP).finish()
 	_, err = a.api().Ping(t.Context(), "stranger")
-	wantOutput(t, fmt.Sprint(err), "no lighthouse answers for names")
+	wantOutput(t, fmt.Sprint(err), refusal)
 	eventually(t, patience, func() error {
 		if peers := old.status().Peers; len(peers) != 1 || peers[0].LanesUp() < 8 {
 			return fmt.Errorf("its peers are %+v", peers)
