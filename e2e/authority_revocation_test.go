@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -165,4 +166,28 @@ func TestAHostThatLosesItsFleetFileKeepsTheBlocklist(t *testing.T) {
 		server.refuses(laptop)
 		server.awaitProblem("config", patience)
 	}
+}
+
+func TestARenewalDoesNotPassAHostsOwnBlocklist(t *testing.T) {
+	t.Parallel()
+	f := newManagedFleet(t, lab.Options{})
+	server, laptop := f.addPair()
+	listed := laptop.status().Host.Certificate.Fingerprint
+	check(t, errors.Join(server.daemon.Signal(syscall.SIGTERM), server.daemon.Wait()))
+	server.write("list.yml", fmt.Sprintf("pki: {blocklist: [%q]}", listed))
+	f.run("groups", "laptop", "more")
+	eventually(t, 2*patience, func() error {
+		if laptop.status().Host.Certificate.Fingerprint == listed {
+			return errors.New("the laptop has no new certificate")
+		}
+		return nil
+	})
+	laptop.daemon.Kill() // and with it any call under the old one
+
+	server.start().awaitFreshness(api.Confirmed)
+	laptop.start().awaitFreshness(api.Confirmed)
+	server.refuses(laptop)
+	check(t, os.Remove(server.file("list.yml")))
+	server.reload()
+	laptop.reach(server)
 }

@@ -84,6 +84,13 @@ func TestAnOutdatedRecordOfTheBlocklistAdmitsNobody(t *testing.T) {
 	a.wantEntries(2, "after a reload")
 	a.upgrade()
 	a.wantEntries(2, "after an upgrade")
+	check(t, os.RemoveAll(a.File("remembered")+"/.blocklists.tmp/taken"))
+	eventually(t, patience, func() error {
+		if record, _ := os.ReadFile(a.File("remembered") + "/blocklists"); !strings.Contains(string(record), strings.Repeat("6b", 32)) {
+			return errors.New("the record stays outdated, though the disk takes it again")
+		}
+		return nil
+	})
 }
 
 func TestWhatARefusedReloadRevokedOutlastsItsFoldersMount(t *testing.T) {

@@ -15,6 +15,7 @@ type File struct {
 
 	path   string
 	found  map[string]value
+	paths  []string        // of the files
 	filled map[string]bool // the folders that have YAML in or below them, by relative path
 }
 

@@ -15,7 +15,7 @@ type mountTables struct {
 }
 
 // An enabled unit has a link in a folder such as remote-fs.target.wants.
-var systemMounts = mountTables{"/etc/fstab", "/etc/systemd/system/*/*.mount", "/proc/self/mounts"}
+var systemMounts = mountTables{"/etc/fstab", "/etc/systemd/system/*/*.mount", "/proc/thread-self/mounts"}
 
 var (
 	tableEntry = regexp.MustCompile(`(?m)^[ \t]*[^#\s]\S*[ \t]+(/\S*).*`)
@@ -50,6 +50,22 @@ func (m mountTables) awaited(path string) string {
 		}
 	}
 	return ""
+}
+
+// pointOf returns where the file system that holds path is mounted, or "".
+func (m mountTables) pointOf(path string) (deepest string) {
+	path, _ = realPath(path) // "" is within nothing
+	for _, point := range mountPoints(m.mounted, tableEntry) {
+		if isWithin(path, point) && len(point) > len(deepest) {
+			deepest = point
+		}
+	}
+	return deepest
+}
+
+func isWithin(path, dir string) bool {
+	relative, err := filepath.Rel(dir, path)
+	return err == nil && filepath.IsLocal(relative)
 }
 
 // mountPoints returns none for a file that cannot be read. It touches no mount point, as a dead server would hang that.

@@ -27,7 +27,8 @@ func Revocations(path string) (list []string, folders FolderBlocklists) {
 	return list, folders
 }
 
-// FolderBlocklists holds the blocklist entries that each subfolder of a configuration's directory gave, by its relative path.
+// FolderBlocklists holds the blocklist entries that each subfolder of a configuration's directory gave, by its relative path,
+// and that each mount but the directory's own gave, by its absolute path.
 type FolderBlocklists map[string][]string
 
 // Add gives each folder the entries that it has in more, with no repeats.
@@ -43,7 +44,8 @@ func (f *File) noteFolders(paths []string) {
 		relative, _ := filepath.Rel(f.path, file) // the file was found below that path
 		return filepath.Dir(relative)
 	}
-	f.Blocklists, f.filled = FolderBlocklists{}, map[string]bool{".": true}
+	f.Blocklists, f.paths, f.filled = FolderBlocklists{}, paths, map[string]bool{".": true}
+	byFile := map[string][]string{}
 	for _, path := range paths {
 		for folder := folderOf(path); !f.filled[folder]; folder = filepath.Dir(folder) {
 			f.filled[folder] = true
@@ -60,21 +62,45 @@ func (f *File) noteFolders(paths []string) {
 			parse = oneOrMore(fingerprint)
 		}
 		for _, item := range asItems(v.node) {
-			folder := folderOf(item.file)
-			if folder == "." {
-				continue
-			}
 			if entries, err := parse(v.with(item, key)); err == nil {
-				f.Blocklists[folder] = append(f.Blocklists[folder], entries...)
+				byFile[item.file] = append(byFile[item.file], entries...)
 			}
+		}
+	}
+	for _, file := range slices.Sorted(maps.Keys(byFile)) {
+		if folder := folderOf(file); folder != "." {
+			f.Blocklists[folder] = append(f.Blocklists[folder], byFile[file]...)
+		}
+		if point := systemMounts.pointOf(file); point != "" && point != systemMounts.pointOf(f.path) {
+			f.Blocklists[point] = append(f.Blocklists[point], byFile[file]...)
 		}
 	}
 }
 
+// keepMount keeps the entries of a mount that has gone, if the files that it hid are read in its place and lack one.
+func (f *File) keepMount(point string, entries []string) []Problem {
+	listed := slices.Sorted(slices.Values(f.Config.PKI.Blocklist))
+	lost := func(entry string) bool { _, found := slices.BinarySearch(listed, entry); return !found }
+	uncovered := func(file string) bool {
+		path, _ := realPath(file) // it has just been read
+		return isWithin(path, point) && !isWithin(systemMounts.pointOf(path), point)
+	}
+	if !slices.ContainsFunc(entries, lost) || !slices.ContainsFunc(f.paths, uncovered) {
+		return nil
+	}
+	f.Blocklists[point], f.Config.PKI.Blocklist = entries, append(f.Config.PKI.Blocklist, entries...)
+	return []Problem{{File: point, Cause: "held a blocklist, and is no longer mounted, so that list stays in force: " +
+		"mount it, or to admit those hosts, rename the folder"}}
+}
+
 // KeepUnmounted puts back on the blocklist, with a warning, the earlier entries of each folder that is still there
 // but has lost all its YAML. Nothing else tells a share that is not mounted from a folder that was always empty.
+// It does the same for a lost mount that has YAML beneath it.
 func (f *File) KeepUnmounted(earlier FolderBlocklists) (warnings []Problem) {
 	for _, folder := range slices.Sorted(maps.Keys(earlier)) {
+		if filepath.IsAbs(folder) {
+			warnings = append(warnings, f.keepMount(folder, earlier[folder])...)
+		}
 		if f.Blocklists[folder] != nil || len(earlier[folder]) == 0 || !filepath.IsLocal(folder) {
 			continue
 		}

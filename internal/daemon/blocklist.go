@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/mono"
@@ -35,18 +36,26 @@ func (l *loaded) keepUnmounted(earlier config.FolderBlocklists) {
 	}
 }
 
-// storeBlocklists is called once the configuration is in force.
-func (c *inForce) storeBlocklists(dir statedir.Dir, log *slog.Logger) {
+// storeRetry is the time after which a record that the disk has refused is written again.
+const storeRetry = 5 * time.Second
+
+// storeBlocklists is called once the configuration is in force, and again when storeAgain fires.
+func (e *edge) storeBlocklists(lists config.FolderBlocklists, log *slog.Logger) {
 	var err error
-	if len(c.blocklists) == 0 {
-		err = dir.Remove(blocklistsFile)
+	if len(lists) == 0 {
+		err = e.state.Remove(blocklistsFile)
 	} else {
-		data, _ := json.Marshal(c.blocklists) // it holds only strings
-		err = dir.Write(blocklistsFile, data)
+		data, _ := json.Marshal(lists) // it holds only strings
+		err = e.state.Write(blocklistsFile, data)
 	}
-	if err != nil && !errors.Is(err, statedir.ErrNone) {
+	if err == nil || errors.Is(err, statedir.ErrNone) {
+		e.storeAgain = nil
+		return
+	}
+	if e.storeAgain == nil {
 		log.Warn("Cannot remember the blocklist", "error", err)
 	}
+	e.storeAgain = time.After(storeRetry)
 }
 
 // warnOfUnblocked tells of entries that the blocklist has lost, as when an older file has replaced a newer.
@@ -82,7 +91,7 @@ func (s *settings) refuse(ctx context.Context, why error) (added int) {
 		}
 	})
 	if s.unlock(); added > 0 {
-		s.current.Load().storeBlocklists(s.parts.edge.state, s.parts.log.Logger)
+		s.parts.edge.storeBlocklists(s.current.Load().blocklists, s.parts.log.Logger)
 	}
 	return added
 }

@@ -74,7 +74,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	if edge.device != nil {
 		queueOf = edge.device.QueueOf
 		sockets.Link = edge.device.Index()
-		p.firewall.UseSockets(sockets.Accepted)
+		p.firewall.UseSockets(sockets.Accepted, &edge.history.Served)
 	}
 	p.output = pump.NewOutput(edge.device, edge.ports, log.Logger, func() { p.plane.CountRefusedWrite() })
 	p.plane = plane.New(plane.Config{
@@ -154,6 +154,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 		return p.edge.planeAlarm.run(ctx, func() { p.edge.planeAlarm.ringBy(p.plane.Expire(mono.Now())) })
 	})
 	go p.saveCloses(ctx)
+	go p.saveHistory(ctx)
 	group.Go(func() error { p.answerNames(ctx); return nil })
 	for range p.control.workers {
 		group.Go(func() error { p.control.work(ctx); return nil })

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -31,11 +32,14 @@ import (
 // edge is what a host holds open in the kernel.
 type edge struct {
 	state    statedir.Dir
+	history  *history
 	ports    *udp.Ports
 	listen   netip.AddrPort
 	router   nic.Router
 	device   *tun.Device // nil under tun.disabled
 	restorer *restorer   // nil unless the device is persistent
+	// storeAgain is nil unless the state directory lacks the blocklists in force. It is for the goroutine that reloads.
+	storeAgain <-chan time.Time
 	// refused is the tuning that the kernel turned down at the start, and faults what is wrong with the device now.
 	refused []error
 	faults  atomic.Pointer[[]string]

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -25,6 +26,7 @@ type membership struct {
 	material pki.Material
 	dir      statedir.Dir
 	gate     *agent.Gate // the same for as long as the host follows one fleet
+	seen     *lastCerts
 }
 
 // leftFleet is what a host keeps of a fleet that its configuration no longer names. It is immutable.
@@ -55,7 +57,7 @@ func (l *loaded) readFleet(path string, m pki.Material, before memory) error {
 	if state, err = state.Recall(dir); err != nil {
 		l.warnings = append(l.warnings, "the fleet's last policy and certificate are forgotten: "+err.Error())
 	}
-	l.member = &membership{state: state.Keep(before.fleet), own: cfg, material: m, dir: dir, gate: before.gate}
+	l.member = &membership{state: state.Keep(before.fleet), own: cfg, material: m, dir: dir, gate: before.gate, seen: &cmp.Or(before.history, new(history)).Certs}
 	if before.gate == nil || before.fleet != nil && !state.SameFleet(before.fleet) {
 		l.member.gate = agent.NewGate(gossip.Starting)
 	}
@@ -81,7 +83,8 @@ func (m *membership) apply(cfg *config.Config, material pki.Material) (*config.C
 	if m == nil {
 		return cfg, material
 	}
-	material.Admit = m.gate.Admit
+	guard := newRenewalGuard(cfg.PKI.Blocklist, m.state, m.seen)
+	material.Admit, material.Blocked = func(p *pki.Peer) error { return cmp.Or(guard.admit(p), m.gate.Admit(p)) }, guard.blocked
 	return m.state.Apply(cfg, material)
 }
 

@@ -11,15 +11,16 @@ import (
 )
 
 // memory is what a running daemon knows of whom it must refuse, and its files and its disk may
-// lack. A reload and an upgrade start from it. It is zero at any other start.
+// lack. A reload and an upgrade start from it. It is empty at any other start.
 type memory struct {
 	blocklists config.FolderBlocklists
 	fleet      *agent.State
 	gate       *agent.Gate
+	history    *history
 }
 
 func (c *inForce) memory() memory {
-	m := memory{blocklists: c.blocklists}
+	m := memory{blocklists: c.blocklists, history: c.history}
 	if c.member != nil {
 		m.fleet, m.gate = c.member.state, c.member.gate
 	} else if c.left != nil {
@@ -47,7 +48,7 @@ func inheritMemory(setup *handover.Setup) (memory, error) {
 	if err != nil {
 		return memory{}, fmt.Errorf("the fleet's state that was handed over: %w", err)
 	}
-	return memory{setup.Blocklists, state, agent.NewGate(gossip.Freshness(setup.Fleet.Freshness))}, nil
+	return memory{blocklists: setup.Blocklists, fleet: state, gate: agent.NewGate(gossip.Freshness(setup.Fleet.Freshness))}, nil
 }
 
 // checkFleetSource refuses a successor that would admit a host which the fleet has revoked.

@@ -64,8 +64,9 @@ func Run(ctx context.Context, opts Options) (err error) {
 	defer d.close()
 
 	var (
-		old    *upgrade.Predecessor
-		before memory
+		old        *upgrade.Predecessor
+		before     memory
+		handedOver []byte // the history
 	)
 	if opts.Handover {
 		defer func() { old.Refuse(err) }()
@@ -75,7 +76,9 @@ func Run(ctx context.Context, opts Options) (err error) {
 		if before, err = inheritMemory(&old.Setup); err != nil {
 			return err
 		}
+		handedOver = old.History
 	}
+	before.history = new(history)
 	first, err := loadToStart(ctx, opts, before)
 	if err != nil {
 		return err
@@ -86,8 +89,10 @@ func Run(ctx context.Context, opts Options) (err error) {
 		return err
 	}
 	d.edge.state = first.createState(d.log.Logger)
-	current := &inForce{cfg: first.config(), id: first.id, member: first.member, left: first.left, blocklists: first.file.Blocklists}
-	current.storeBlocklists(d.edge.state, d.log.Logger)
+	d.edge.history = before.history
+	d.edge.history.recall(handedOver, d.edge.state, d.log.Logger)
+	current := &inForce{cfg: first.config(), id: first.id, member: first.member, left: first.left, history: before.history, blocklists: first.file.Blocklists}
+	d.edge.storeBlocklists(current.blocklists, d.log.Logger)
 	d.edge.links, d.edge.systemRoutes = d.edge.findLinks(current.cfg), d.edge.findSystemRoutes(current.cfg)
 	p, err := assemble(current.cfg, current.id, d.edge, d.Version, d.log)
 	if err != nil {
@@ -227,6 +232,7 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 	if d.edge.device != nil && !d.edge.shared {
 		_ = d.edge.device.Remove() // otherwise it goes with its last queue
 	}
+	d.edge.history.save(d.edge.state, d.log.Logger)
 	d.log.Info("Laneway has stopped")
 	return nil, nil
 }

@@ -28,6 +28,7 @@ type inForce struct {
 	blocklists  config.FolderBlocklists
 	member      *membership // nil unless the host follows a fleet
 	left        *leftFleet  // nil unless it has done so before
+	history     *history    // the same for as long as the process runs
 	needRestart []string
 	turnedDown  []string // what the kernel or a listener would not do
 	refusal     string   // why the latest reload failed, if it did
@@ -92,6 +93,8 @@ func (s *settings) follow(ctx context.Context, hangups <-chan os.Signal, upgrade
 			s.reload(ctx)
 		case answer := <-s.requests:
 			answer <- s.reload(ctx)
+		case <-s.parts.edge.storeAgain:
+			s.parts.edge.storeBlocklists(s.current.Load().blocklists, s.parts.log.Logger)
 		case answer := <-upgrades:
 			return answer
 		case <-ctx.Done():
@@ -122,7 +125,7 @@ func (s *settings) reload(ctx context.Context) reloaded {
 		s.parts.log.Error("Reload refused, and nothing has changed", "error", err)
 		return reloaded{err: fmt.Errorf("reload refused, and nothing has changed: %w", err)}
 	}
-	s.current.Load().storeBlocklists(s.parts.edge.state, s.parts.log.Logger)
+	s.parts.edge.storeBlocklists(s.current.Load().blocklists, s.parts.log.Logger)
 	s.parts.log.Info("Reloaded", "applied", report.Applied, "need_restart", report.NeedRestart)
 	return reloaded{report: report}
 }
@@ -151,7 +154,7 @@ func (s *settings) apply(ctx context.Context, l *loaded) (*api.Reload, error) {
 	}
 	cfg := l.config()
 	changes := config.Diff(old.cfg, cfg)
-	next := &inForce{cfg: config.Reloaded(old.cfg, cfg), id: l.id, member: l.member, left: l.left, blocklists: l.file.Blocklists, needRestart: changes.NeedRestart}
+	next := &inForce{cfg: config.Reloaded(old.cfg, cfg), id: l.id, member: l.member, left: l.left, history: old.history, blocklists: l.file.Blocklists, needRestart: changes.NeedRestart}
 
 	s.fleet.closeUnlessItSuits(next)
 	defer s.fleet.start(ctx)

@@ -106,7 +106,7 @@ func checkSettings(old map[string]string, cfg *config.Config, id *pki.Identity) 
 // prepare starts the binary that is now at this one's path, and waits until it is ready. If that fails it answers, and returns nil.
 func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answer chan<- upgraded) *succession {
 	setup := handover.Setup{Settings: boundSettings(current.cfg, current.id), Descriptors: d.edge.descriptors(), Blocklists: current.blocklists, Fleet: current.memory().fleetToHandOver()}
-	setup.Descriptors.API = d.socket.fd
+	setup.Descriptors.API, setup.History = d.socket.fd, d.edge.history.encode()
 	if d.edge.device != nil {
 		setup.Routes = d.edge.device.Routes()
 	}

@@ -55,6 +55,7 @@ type Firewall struct {
 	departed departed
 	reloadMu sync.Mutex
 	sockets  Sockets
+	served   *Served
 }
 
 // New returns the firewall of the host that holds the certificate own, and trusts cas.
@@ -86,7 +87,7 @@ func (f *Firewall) Reload(cfg config.Firewall, own cert.Certificate, cas []cert.
 }
 
 // Check judges a packet that comes from peer or goes to it, and tracks its flow
-// if it passes. It allocates only when the flow table grows, or to ask who opened a connection.
+// if it passes. It allocates only when a table grows, or to ask who opened a connection.
 func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.Time) Verdict {
 	p := f.policy.Load()
 	var k key
@@ -149,6 +150,9 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 	s.follow(dir, info.TCPFlags)
 	f.flows.put(hash, &k, s, now)
 	shard.Unlock()
+	if f.served != nil && s.opener == Inbound && dir == Outbound && info.TCPFlags&packet.SYN != 0 {
+		f.served.Put(serviceOf(&c, peer), struct{}{})
+	}
 	if forwarded {
 		f.flows.shareWithGateways(k, s, p, now)
 	}

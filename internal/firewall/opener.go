@@ -4,15 +4,30 @@ import (
 	"net/netip"
 	"slices"
 
+	"laneway/internal/bound"
 	"laneway/internal/config"
 	"laneway/internal/packet"
 )
 
 // Sockets reports whether the kernel knows a TCP connection, and if so whether the remote end opened it.
-type Sockets func(local, remote netip.AddrPort) (accepted, found bool)
+// listened says that the local end is known to have had a listener.
+type Sockets func(local, remote netip.AddrPort, listened bool) (accepted, found bool)
 
-// UseSockets gives the firewall a way to tell who opened a connection that is first seen midway. It must be called before Check.
-func (f *Firewall) UseSockets(sockets Sockets) { f.sockets = sockets }
+// Service is a server, on this host or behind it, that has accepted a peer's TCP connection.
+type Service struct {
+	Peer   netip.Addr     `json:"peer"`
+	Server netip.AddrPort `json:"server"`
+}
+
+// Served outlasts the flows, since an idle connection does too.
+type Served = bound.Memo[Service, struct{}]
+
+func serviceOf(c *conn, peer *Peer) Service {
+	return Service{peer.addrs[0], netip.AddrPortFrom(c.local, c.localPort)}
+}
+
+// UseSockets gives the firewall the ways to tell who opened a connection that is first seen midway. It must be called before Check, which adds to served.
+func (f *Firewall) UseSockets(sockets Sockets, served *Served) { f.sockets, f.served = sockets, served }
 
 func (c *conn) isConnection() bool { return c.proto == config.ProtoTCP && !c.fragment }
 
@@ -24,17 +39,21 @@ func (f *Firewall) peerOpened(s state, live bool, dir Direction, info *packet.In
 	if !weSpeakFirst && !rejudged || !c.isConnection() || !p.allows(Outbound, c, peer) {
 		return false
 	}
-	admitted, hadRule := p.allows(Inbound, c, peer), rejudged && (s.contested || s.opener == Inbound)
+	served := false
+	if f.served != nil {
+		_, served = f.served.Get(serviceOf(c, peer))
+	}
+	admitted, hadRule := p.allows(Inbound, c, peer), served || rejudged && (s.contested || s.opener == Inbound)
 	// While the peer has a rule it matters only at first sight, as the listener may close.
 	// Our replies may rightly leave by a gateway that never had one.
 	if admitted && rejudged || !admitted && !hadRule && !slices.Contains(peer.addrs, c.remote) {
 		return false
 	}
 	if f.sockets != nil {
-		if accepted, found := f.sockets(netip.AddrPortFrom(c.local, c.localPort), netip.AddrPortFrom(c.remote, c.remotePort)); found {
+		if accepted, found := f.sockets(netip.AddrPortFrom(c.local, c.localPort), netip.AddrPortFrom(c.remote, c.remotePort), served); found {
 			return accepted
 		}
 	}
-	// Nobody knows who opened it. A peer whose new certificate has lost the rule loses it.
-	return rejudged && s.contested && !s.grant.isFor(peer, p)
+	// The kernel does not know. A peer that has called this server before has done so again, and one whose new certificate has lost the rule loses it.
+	return served || rejudged && s.contested && !s.grant.isFor(peer, p)
 }

@@ -150,7 +150,7 @@ func TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway(t *testing.T) {
 		for accepted, want := range map[bool]Verdict{true: NoRule, false: Allow} {
 			t.Run(name+"/"+want.String(), func(t *testing.T) {
 				r, demoted, asked := newRig(t, plainHost, prodMayLogIn), PeerOf(ca.Peer(guest)), ""
-				r.UseSockets(func(local, remote netip.AddrPort) (bool, bool) {
+				r.useSockets(func(local, remote netip.AddrPort) (bool, bool) {
 					asked += "tcp " + local.String() + " " + remote.String()
 					return accepted, true
 				})
@@ -175,7 +175,7 @@ func TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway(t *testing.T) {
 // Nebula admits what comes back by the gateway that our server's replies take.
 func TestAServersRepliesOpenTheGatewayThatTheyLeaveBy(t *testing.T) {
 	r := newRig(t, plainHost, "inbound: [{proto: tcp, port: 22, host: "+webHost.Name+"}], "+outboundOnly)
-	r.UseSockets(func(_, _ netip.AddrPort) (bool, bool) { return true, true })
+	r.useSockets(func(_, _ netip.AddrPort) (bool, bool) { return true, true })
 	r.expect(Allow, Inbound, web, "syn 192.168.0.1:999 10.0.0.1:22")
 	r.expect(Allow, Outbound, twin, "synack 10.0.0.1:22 192.168.0.1:999")
 	r.expect(Allow, Inbound, twin, "tcp 192.168.0.1:999 10.0.0.1:22")
@@ -190,7 +190,7 @@ func TestADemotedPeerLosesAConnectionFirstSeenMidway(t *testing.T) {
 		packets := []string{Inbound: "tcp 10.0.0.2:999 " + server, Outbound: "tcp " + server + " 10.0.0.2:999"}
 		for first, text := range packets {
 			r, renewed, demoted := newRig(t, gatewayHost, rules), PeerOf(ca.Peer(webHost)), PeerOf(ca.Peer(guest))
-			r.UseSockets(func(_, _ netip.AddrPort) (bool, bool) { return false, false })
+			r.useSockets(func(_, _ netip.AddrPort) (bool, bool) { return false, false })
 			r.expect(Allow, Direction(first), web, text)
 			r.expect(Allow, Inbound, renewed, packets[Inbound])
 			for range 2 { // before and after an upgrade
@@ -210,7 +210,7 @@ func TestADemotedPeerThatSpeaksFirstLosesAnInheritedConnection(t *testing.T) {
 	guest := webHost
 	guest.Groups = nil
 	old, next, demoted, asked := newRig(t, plainHost, prodMayLogIn), newRig(t, plainHost, prodMayLogIn), PeerOf(ca.Peer(guest)), 0
-	next.UseSockets(func(_, _ netip.AddrPort) (bool, bool) { asked++; return true, true })
+	next.useSockets(func(_, _ netip.AddrPort) (bool, bool) { asked++; return true, true })
 	old.expect(Allow, Outbound, web, out)
 	next.Inherit(old.Save(old.now), next.now)
 	next.expect(Allow, Inbound, web, in)
@@ -228,7 +228,7 @@ func TestAServerThatSpeaksFirstIsKnownFromThenOn(t *testing.T) {
 	guest.Groups = nil
 	for _, client := range []string{"10.0.0.2:999", "192.168.0.1:999"} {
 		r, demoted, listening := newRig(t, plainHost, prodMayLogIn), PeerOf(ca.Peer(guest)), true
-		r.UseSockets(func(_, _ netip.AddrPort) (bool, bool) { return listening, true })
+		r.useSockets(func(_, _ netip.AddrPort) (bool, bool) { return listening, true })
 		r.expect(Allow, Outbound, web, "tcp 10.0.0.1:22 "+client)
 		listening = false
 		r.expect(Allow, Outbound, demoted, "tcp 10.0.0.1:22 "+client)
@@ -246,6 +246,38 @@ func TestAGatewayCarriesNoFlowThatItsNewCertificateIsRefused(t *testing.T) {
 	for host, want := range map[*pkitest.Host]bool{&narrowed: false, &demoted: false, &renewed: true} {
 		if open, answered := r.Carries(PeerOf(ca.Peer(*host)), build(t, out), r.now); open != want || answered != want {
 			t.Errorf("%+v: open is %v, and answered %v", *host, open, answered)
+		}
+	}
+}
+
+func (r *rig) useSockets(ask func(local, remote netip.AddrPort) (accepted, found bool)) {
+	r.UseSockets(func(local, remote netip.AddrPort, _ bool) (bool, bool) { return ask(local, remote) }, new(Served))
+}
+
+// With no conntrack the kernel knows nothing of a forwarded connection, and takes a closed listener's for a call.
+func TestADemotedPeerLosesAConnectionThatWasIdleMeanwhile(t *testing.T) {
+	const rules = "inbound: [{proto: any, port: any, group: prod}], default_local_cidr_any: true, " + outboundOnly
+	guest := webHost
+	guest.Groups = nil
+	for server, hasSocket := range map[string]bool{"10.0.0.1": true, "172.16.0.1": false} {
+		for _, client := range []string{"10.0.0.2", "192.168.0.1"} {
+			served := new(Served)
+			start := func() *rig {
+				r := newRig(t, gatewayHost, rules)
+				r.UseSockets(func(_, _ netip.AddrPort, listened bool) (bool, bool) { return hasSocket && listened, hasSocket }, served)
+				return r
+			}
+			in, out := client+":999 "+server+":22", server+":22 "+client+":999"
+			r := start()
+			r.expect(Allow, Inbound, web, "syn "+in)
+			r.expect(Allow, Outbound, web, "synack "+out)
+
+			r, demoted := start(), PeerOf(ca.Peer(guest))
+			r.expect(Allow, Outbound, demoted, "tcp "+out)
+			r.expect(NoRule, Inbound, demoted, "tcp "+in)
+			// An idle mount of the peer's own files goes on.
+			r.expect(Allow, Outbound, demoted, "tcp "+server+":800 "+client+":2049")
+			r.expect(Allow, Inbound, demoted, "tcp "+client+":2049 "+server+":800")
 		}
 	}
 }

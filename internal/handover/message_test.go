@@ -22,7 +22,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Lane{}, "Pace"),
 	cmpopts.IgnoreFields(State{}, "FirstCalls", "LastWays"),
 	cmpopts.IgnoreFields(Order{}, "Streams", "Channels", "HeldFrames"),
-	cmpopts.IgnoreFields(Setup{}, "Blocklists", "Paths", "Fleet"),
+	cmpopts.IgnoreFields(Setup{}, "Blocklists", "Paths", "Fleet", "History"),
 	cmpopts.IgnoreFields(Call{}, "CallBack", "Control", "Data"),
 	cmpopts.IgnoreFields(Agreement{}, "FrameMTU"),
 	cmpopts.IgnoreFields(Path{}, "Whole", "Channel"),

@@ -31,6 +31,8 @@ type Setup struct {
 	Blocklists map[string][]string
 	// Fleet is nil if the host has followed none.
 	Fleet *Fleet
+	// History is what the state directory's file of that name should hold.
+	History []byte
 }
 
 // Fleet is what a host has from its fleet, which the disk may lack.

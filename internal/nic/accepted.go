@@ -58,8 +58,8 @@ type socketAnswer struct {
 }
 
 // Accepted reports whether a connection is known to have been opened by remote: conntrack saw its SYN,
-// or it came from a listener that is still open. found is false if the kernel has neither that entry nor a socket.
-func (s *Sockets) Accepted(local, remote netip.AddrPort) (accepted, found bool) {
+// or it came from a listener that is still open or, by listened, once was. found is false if the kernel has neither that entry nor a socket.
+func (s *Sockets) Accepted(local, remote netip.AddrPort, listened bool) (accepted, found bool) {
 	if byRemote, known := s.conntrack.openedByRemote(local, remote); known {
 		return byRemote, true
 	}
@@ -70,7 +70,7 @@ func (s *Sockets) Accepted(local, remote netip.AddrPort) (accepted, found bool) 
 	if state := s.state(local, remote); state == 0 || state == netlink.TCP_LISTEN {
 		return false, false
 	}
-	if s.state(local, netip.AddrPort{}) != netlink.TCP_LISTEN {
+	if !listened && s.state(local, netip.AddrPort{}) != netlink.TCP_LISTEN {
 		return false, true
 	}
 	s.mu.Lock()

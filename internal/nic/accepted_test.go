@@ -47,10 +47,35 @@ func TestAcceptedTellsAServersConnectionsFromItsCalls(t *testing.T) {
 				{server, client}: true, {server, listeningClient}: true,
 				{client, server}: false, {listeningClient, server}: false, {listeningClient, client}: false,
 			} {
-				if got, found := sockets.Accepted(ends[0], ends[1]); got != want || found != (ends[0] == server || ends[1] == server) {
+				if got, found := sockets.Accepted(ends[0], ends[1], false); got != want || found != (ends[0] == server || ends[1] == server) {
 					t.Errorf("%v, where %v is the server: got %v, found %v", ends, server, got, found)
 				}
 			}
 		})
+	}
+}
+
+func TestAcceptedKnowsTheConnectionOfAListenerThatHasClosed(t *testing.T) {
+	nstest.Enter(t)
+	l, err := net.Listen("tcp", "127.0.0.1:2222")
+	if err != nil {
+		t.Fatal(err)
+	}
+	call, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer call.Close()
+	served, err := l.Accept()
+	if err = errors.Join(err, l.Close()); err != nil {
+		t.Fatal(err)
+	}
+	defer served.Close()
+	sockets := nic.Sockets{Link: 1}
+	for _, listened := range []bool{false, true} {
+		got, found := sockets.Accepted(netip.MustParseAddrPort(l.Addr().String()), netip.MustParseAddrPort(call.LocalAddr().String()), listened)
+		if got != listened || !found {
+			t.Errorf("with listened = %t: got %t, found %t", listened, got, found)
+		}
 	}
 }

@@ -47,7 +47,7 @@ func TestConntrackTellsWhoOpenedATranslatedConnection(t *testing.T) {
 				{server(81), client(1001)}: true, {client(2002), server(80)}: false,
 				{server(80), client(1000)}: true, {client(1000), server(80)}: false,
 			} {
-				if got, found := sockets.Accepted(ends[0], ends[1]); got != want || !found {
+				if got, found := sockets.Accepted(ends[0], ends[1], false); got != want || !found {
 					t.Errorf("%v: got %v, found %v", ends, got, found)
 				}
 			}

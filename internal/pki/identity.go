@@ -31,6 +31,7 @@ type Identity struct {
 	trust      Trust
 	skipped    []error
 	admit      func(*Peer) error
+	blocked    func(cert.Certificate)
 }
 
 // Material is what an Identity is made from.
@@ -47,6 +48,8 @@ type Material struct {
 	Expelled func(cert.Certificate) bool
 	// Admit, if set, has the last word on a certificate that a handshake brings. It does not judge live tunnels.
 	Admit func(*Peer) error
+	// Blocked, if set, is told of each certificate that the blocklist refuses, in a handshake or on a live tunnel.
+	Blocked func(cert.Certificate)
 }
 
 // New checks that the parts belong together and are usable at now.
@@ -63,7 +66,7 @@ func New(m Material, now time.Time) (*Identity, error) {
 	}
 	id := &Identity{
 		key: m.Key, pool: pool, blocklist: m.Blocklist, revoked: m.Revoked, expelled: m.Expelled,
-		trust: summarise(pool, m.Blocklist), skipped: m.Skipped, admit: m.Admit,
+		trust: summarise(pool, m.Blocklist), skipped: m.Skipped, admit: m.Admit, blocked: m.Blocked,
 	}
 	for _, c := range m.Certs {
 		if err := id.add(c, now); err != nil {

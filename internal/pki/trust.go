@@ -167,7 +167,7 @@ func (id *Identity) verify(c cert.Certificate, now time.Time) (*Peer, error) {
 		err = ErrBlocklisted
 	}
 	if err != nil {
-		return nil, fmt.Errorf("certificate %q: %w", c.Name(), err)
+		return nil, fmt.Errorf("certificate %q: %w", c.Name(), id.refuse(c, err))
 	}
 	cached.InvertedGroups = nil // a map for each peer, which only Nebula's own firewall reads
 	return id.peerOf(cached), nil
@@ -212,9 +212,17 @@ func (id *Identity) peerOf(cached *cert.CachedCertificate) *Peer {
 // pki.disconnect_invalid.
 func (id *Identity) Recheck(p *Peer, now time.Time) error {
 	if p.twin != "" && id.pool.IsBlocklisted(p.twin) || id.expels(p.Cert) {
-		return ErrBlocklisted
+		return id.refuse(p.Cert, ErrBlocklisted)
 	}
-	return id.pool.VerifyCachedCertificate(now, p.cached)
+	return id.refuse(p.Cert, id.pool.VerifyCachedCertificate(now, p.cached))
+}
+
+// refuse returns why, which may be nil.
+func (id *Identity) refuse(c cert.Certificate, why error) error {
+	if id.blocked != nil && errors.Is(why, ErrBlocklisted) {
+		id.blocked(c)
+	}
+	return why
 }
 
 func (id *Identity) expels(c cert.Certificate) bool { return id.expelled != nil && id.expelled(c) }

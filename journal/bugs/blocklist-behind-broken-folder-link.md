@@ -45,10 +45,19 @@ A tester, a model, found three ways in which a lost mount still admitted a revok
 | A refused reload had added the entry | It was in force, but in no folder's record | It is recorded and stored like any other |
 | There was no state directory, as after an upgrade from da8302b | The next upgrade dropped the whole list, with no warning | The record is handed over |
 
-**Limits.** With no state directory the record does not outlast a restart, and with a full one a restart finds an older record. YAML that lies under the mount point hides the loss.
+## YAML under the mount point
+
+The rule above took any YAML in the folder for a sign that it was mounted, so an old copy under the mount point hid the loss. The record now also has the entries of each mount, by the kernel's table.
+If that mount has gone, files beneath it are read, and they lack an entry, its list stays in force until it is mounted again or the folder is renamed. That covers a link to one file on a share too.
+The key is the mount's absolute path, which 0.2.0 passes over. The mount of the configuration's own directory is left out, since the unit's sandbox makes mounts that a run by hand lacks.
+
+A record that the disk refuses is written again every 5 s. Failing the reload was proposed, but its entries are in force by then, and must be.
+
+**Still open.** A start with no record, or with a disk that has been full since the entry came, cannot tell a share that is mounted by hand from a plain folder. Their files are the same.
 
 ## Tests
 
 `TestABrokenLinkThatMayBeAFolderIsRefused`, `TestAFolderThatAwaitsItsMountIsRefused`, `TestAFolderThatLostItsYAMLKeepsItsBlocklist` and `TestABlocklistOutlastsItsFoldersMount`.
 The last replaces an expected failure that asked for every empty folder to be refused.
 `TestAnOutdatedRecordOfTheBlocklistAdmitsNobody` and `TestWhatARefusedReloadRevokedOutlastsItsFoldersMount` cover the table.
+`TestYAMLUnderALostMountHidesNoBlocklist` uses a real mount, and `TestAStartWithNoRecordNoticesALostMount` shows what is open.

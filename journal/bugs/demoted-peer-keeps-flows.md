@@ -58,8 +58,14 @@ A question took 25 to 29 µs, or 40 to 47 µs if it went on to the sockets, over
 If the peer's new certificate loses that right, it loses the connection. The price is that a forwarded call to that peer freezes, if it was first seen midway and the peer's old rule covered its source port.
 A change of our own rules bars no such flow, as that would bring back the first regression above on every gateway. The model test has learned this rule.
 
-**Limits,** on a host with no conntrack. Nobody has a record of a forwarded connection that is first seen after the demotion, so our server's next segment opens it by the outbound rules, as under Nebula.
-And once its listener has closed, an accepted socket that was not yet asked about looks like any call. The blocklist ends both.
+**On a host with no conntrack** two cases were left: a forwarded connection that is first seen after the demotion, and one whose listener has closed, which looks like any call.
+So the firewall notes each server that answers a peer's SYN, with no expiry. Where the kernel cannot tell, a connection between that peer and that server is the peer's. The notes outlast upgrades and restarts, in the state directory's `history`.
 
-**Tests.** `TestADemotedPeerLosesAConnectionFirstSeenMidway`, `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway`, `TestAServersRepliesOpenTheGatewayThatTheyLeaveBy`, `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule`,
-`TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt`, `TestALostRuleShutsNoOtherFlowsFragments` and `TestAgreesWithModel`, in `internal/firewall`. `TestAcceptedTellsAServersConnectionsFromItsCalls` and `TestConntrackTellsWhoOpenedATranslatedConnection`, in `internal/nic`, ask the real kernel.
+Two ideas were dropped, by reasoning. Barring every unknown connection to a port that some inbound rule covers would freeze idle NFS mounts wherever admins may reach any port.
+Storing each peer's lost certificates would do the same to those peers, and miss a change of our own rules.
+
+It costs a map lookup for each accepted connection, and a write every 10 s while new pairs appear. Of more than 32,768 pairs, a random one goes.
+A connection that only Nebula or 0.2.0 saw opening has no note, unless that peer has called the server again. The blocklist ends those.
+
+**Tests.** `TestADemotedPeerLosesAConnectionThatWasIdleMeanwhile`, `TestADemotedPeerLosesAConnectionFirstSeenMidway`, `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway`, `TestAServersRepliesOpenTheGatewayThatTheyLeaveBy`, `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule`,
+`TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt`, `TestALostRuleShutsNoOtherFlowsFragments` and `TestAgreesWithModel`, in `internal/firewall`. `TestAcceptedTellsAServersConnectionsFromItsCalls`, `TestAcceptedKnowsTheConnectionOfAListenerThatHasClosed` and `TestConntrackTellsWhoOpenedATranslatedConnection`, in `internal/nic`, ask the real kernel.

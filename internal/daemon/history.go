@@ -1,0 +1,73 @@
+package daemon
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"time"
+
+	"laneway/internal/firewall"
+	"laneway/internal/statedir"
+)
+
+var historyFile = statedir.File{Name: "history", Version: 1}
+
+// historyGap is the time between its writes.
+const historyGap = 10 * time.Second
+
+// history is what a host has seen of its peers, which it needs to keep one out later. It outlasts restarts and upgrades.
+type history struct {
+	Served firewall.Served `json:"served"`
+	Certs  lastCerts       `json:"certs"`
+
+	saving sync.Mutex
+	saved  uint64 // the changes that the disk has
+}
+
+func (h *history) encode() []byte {
+	data, _ := json.Marshal(h) // it holds only addresses and strings
+	return data
+}
+
+// recall adds what a predecessor has handed over, or else what the disk has.
+func (h *history) recall(data []byte, dir statedir.Dir, log *slog.Logger) {
+	var err error
+	if data == nil {
+		data, err = dir.Read(historyFile)
+	}
+	if err == nil {
+		err = json.Unmarshal(data, h)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		log.Warn("What this host knew of its peers is forgotten", "error", err)
+	}
+}
+
+func (h *history) save(dir statedir.Dir, log *slog.Logger) {
+	h.saving.Lock()
+	defer h.saving.Unlock()
+	changes := h.Served.Changes() + h.Certs.Changes()
+	if changes == h.saved || dir == statedir.None {
+		return
+	}
+	if err := dir.Write(historyFile, h.encode()); err != nil {
+		log.Warn("Cannot record what this host knows of its peers", "error", err)
+		return
+	}
+	h.saved = changes
+}
+
+// saveHistory runs until ctx ends. Nobody waits for it, as a slow disk would lengthen an upgrade's pause.
+func (p *parts) saveHistory(ctx context.Context) {
+	for tick := time.Tick(historyGap); ; {
+		select {
+		case <-tick:
+			p.edge.history.save(p.edge.state, p.log.Logger)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
