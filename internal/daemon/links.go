@@ -28,9 +28,11 @@ func (e *edge) findLinks(cfg *config.Config) *uplink.Set {
 	return e.judgeLinks(interfaces, rules, cfg)
 }
 
-// judgeLinks also tells the gauge what to measure.
+// judgeLinks also tells the gauge and the ports which links can carry traffic.
 func (e *edge) judgeLinks(interfaces []uplink.Interface, rules uplink.Rules, cfg *config.Config) *uplink.Set {
-	e.gauge.SetLinks(uplink.Carriers(interfaces))
+	carriers := uplink.Carriers(interfaces)
+	e.gauge.SetLinks(carriers)
+	e.ports.SetCards(carriers)
 	router := e.router
 	router.Mark, router.Port, router.VRF = cfg.Listen.SoMark, e.listen.Port(), e.ports.Device()
 	router.Listed, router.Try = rules, e.ports.Try

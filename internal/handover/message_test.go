@@ -18,6 +18,7 @@ import (
 const released = "testdata/version1.gob"
 
 var addedLater = cmp.Options{
+	cmpopts.IgnoreFields(SendSocket{}, "Card"),
 	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotAfter"),
 	cmpopts.IgnoreFields(Lane{}, "Pace"),
 	cmpopts.IgnoreFields(State{}, "FirstCalls", "LastWays"),

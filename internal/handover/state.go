@@ -107,6 +107,8 @@ type SendSocket struct {
 	IPv6             bool
 	// Link is the interface that it is bound to, or 0, and CPU the one that chose its transmit ring.
 	Link, CPU int
+	// Card is the interface that its datagrams leave by, or 0 for any.
+	Card int
 }
 
 // Fragmented is a datagram whose first fragment has been read from a queue of the device. Only that one has the ports.

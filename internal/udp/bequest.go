@@ -15,15 +15,11 @@ import (
 
 // UsedSendSockets returns those. The threads that send must have stopped.
 func (p *Ports) UsedSendSockets() (used []handover.SendSocket) {
-	for row := range p.sendSockets.table {
-		for family := range p.sendSockets.table[row] {
-			for out := p.sendSockets.table[row][family].Load(); out != nil; out = out.next {
-				if out.used.Load() && !out.orphaned() {
-					used = append(used, handover.SendSocket{
-						FD: out.fd, Row: row, IPv6: out.ipv6, Fragmenting: int(out.how), Link: int(out.link.Load()), CPU: int(out.cpu.Load()),
-					})
-				}
-			}
+	for row, out := range p.sendSockets.all {
+		if out.used.Load() && !out.orphaned() {
+			used = append(used, handover.SendSocket{
+				FD: out.fd, Row: row, IPv6: out.ipv6, Fragmenting: int(out.how), Link: int(out.link.Load()), Card: int(out.card.Load()), CPU: int(out.cpu.Load()),
+			})
 		}
 	}
 	return used
@@ -51,7 +47,7 @@ func (p *Ports) inheritSendSocket(s handover.SendSocket) error {
 	if bound, err := BoundTo(s.FD); bound != netip.AddrPortFrom(to, p.numbers[slotOf(s.Row)]) {
 		return errors.Join(fmt.Errorf("the socket of row %d is bound to %s", s.Row, bound), err)
 	}
-	r := Route{Slot: slotOf(s.Row), To: netip.AddrPortFrom(to, discardPort), Local: to, Link: s.Link}
+	r := Route{Slot: slotOf(s.Row), To: netip.AddrPortFrom(to, discardPort), Local: to, Link: s.Link, card: int32(s.Card)}
 	out, err := p.addSendSocket(&o.table[s.Row][family], &r)
 	if err != nil {
 		return err

@@ -49,6 +49,8 @@ type sendSocket struct {
 	// Given a source address, IPv6 takes the interface that a send names only as a hint.
 	link atomic.Int32
 	next *sendSocket
+	// card is the interface that its datagrams leave by, or 0 while it is free for any.
+	card atomic.Int32
 
 	// used says that this process or an earlier one has sent on the socket.
 	used atomic.Bool
@@ -71,6 +73,7 @@ type sendSockets struct {
 	table [][2]atomic.Pointer[sendSocket]
 	// narrow is what SetNarrow was given.
 	narrow atomic.Pointer[map[netip.Addr]bool]
+	cards  atomic.Pointer[cards]
 	// standIns has each slot's receiving socket. Until retryAt, no send socket is opened.
 	standIns []sendSocket
 	retryAt  atomic.Int64
@@ -79,6 +82,19 @@ type sendSockets struct {
 	open        []int
 	mark        uint32
 	writeBuffer int
+}
+
+// all yields each send socket with its row.
+func (o *sendSockets) all(yield func(int, *sendSocket) bool) {
+	for row := range o.table {
+		for family := range o.table[row] {
+			for out := o.table[row][family].Load(); out != nil; out = out.next {
+				if !yield(row, out) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // sendSocket returns the one socket that sends on r, whose family the ports must have.
@@ -137,15 +153,15 @@ func (p *Ports) sendSocketIn(row int, r *Route) *sendSocket {
 		o.retryAt.Store(int64(now.Add(reopenGap)))
 		p.warnOnce(&p.warnedSendSocket, "Cannot open a sending socket, so another stands in, and may reorder, fragment or take another link", err)
 	}
-	if r.Link != 0 {
-		unbound := *r
-		unbound.Link = 0
-		return p.sendSocketIn(row, &unbound)
+	if unbound := entry.Load().find(func(out *sendSocket) bool { return out.link.Load() == 0 }); unbound != nil {
+		return unbound
 	}
 	return &o.standIns[r.Slot]
 }
 
-func (r *Route) fits(out *sendSocket) bool { return out.link.Load() == r.boundLink() }
+func (r *Route) fits(out *sendSocket) bool {
+	return out.link.Load() == r.boundLink() && out.card.Load() == r.card
+}
 
 // addSendSocket opens the one that an entry lacks for r.
 func (p *Ports) addSendSocket(entry *atomic.Pointer[sendSocket], r *Route) (*sendSocket, error) {
@@ -153,6 +169,12 @@ func (p *Ports) addSendSocket(entry *atomic.Pointer[sendSocket], r *Route) (*sen
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if out := entry.Load().find(r.fits); out != nil {
+		return out, nil
+	}
+	free := *r
+	free.card = 0
+	if out := entry.Load().find(free.fits); out != nil {
+		out.card.Store(r.card)
 		return out, nil
 	}
 	out, err := p.openSendSocket(r)
@@ -163,6 +185,7 @@ func (p *Ports) addSendSocket(entry *atomic.Pointer[sendSocket], r *Route) (*sen
 	if old := entry.Load().find((*sendSocket).orphaned); old != nil && unix.Dup3(out.fd, old.fd, unix.O_CLOEXEC) == nil {
 		_ = unix.Close(out.fd)
 		old.link.Store(r.boundLink())
+		old.card.Store(r.card)
 		return old, nil
 	}
 	// The kernel gives out the lowest free descriptor, so its number says how many are taken.
@@ -171,6 +194,7 @@ func (p *Ports) addSendSocket(entry *atomic.Pointer[sendSocket], r *Route) (*sen
 	}
 	o.open = append(o.open, out.fd)
 	out.link.Store(r.boundLink())
+	out.card.Store(r.card)
 	out.next = entry.Load()
 	entry.Store(out)
 	return out, nil

@@ -46,6 +46,8 @@ type Route struct {
 	TOS uint8
 	// DontFragment has a datagram dropped where it does not fit, here or at a router.
 	DontFragment bool
+
+	card int32 // which the Writer finds
 }
 
 // Writer holds the scratch space for batched writes. It belongs to one thread.
@@ -131,6 +133,7 @@ func (w *Writer) setRoute(r Route, now mono.Time) error {
 		r.Local = known.local
 	}
 	w.route = r
+	w.route.card = w.ports.cardOf(&w.route)
 	return nil
 }
 
