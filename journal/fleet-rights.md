@@ -11,7 +11,7 @@ The authority took the certificate that began last for what a host should have, 
 - A row says where its certificate came from (`store.Source`): only on record, seen in a host's file or request, or chosen by a token or a command.
 - `fleet groups` writes a `store.Grant` into every key of the machine, and a key that turns up later inherits it. A machine is a name with a first address.
 - A host that has joined, or has a grant, is *managed*. A certificate from another tool may narrow its rights, and never widens them. One with a group that the host is denied is on the blocklist.
-- Any other host goes by its `.crt`, as before, so `nebula-cert` still serves a Nebula host. `issued.pem` and `replaced.pem` only feed revocation.
+- Any other host goes by its `.crt`, as before, so `nebula-cert` still serves a Nebula host. `issued.pem` and `replaced.pem` feed revocation, and widen nothing.
 - `init`, `cert sign` and `cert renew` check and record in one transaction, and write files only once a lighthouse has it.
 
 ## Options that were dropped
@@ -21,6 +21,7 @@ The authority took the certificate that began last for what a host should have, 
 | Block whatever exceeds the row, for every host | A Nebula host that `nebula-cert` promotes would be cut off, and nothing sends it another certificate |
 | Store that block, as `groups` does | A restored database sees a promoted host's certificate before the ledger explains it. The block would outlast the merge, and shut the host out. So it is worked out at each write of the row |
 | Never take a certificate that has a new group | After `--trust-database`, a host moved from `admin` to `render` since the backup was left with a blocked certificate, and so revoked. A later one that the handed-back policy does not block now replaces it |
+| Let `issued.pem` decide nothing at all | A host whose demotion was written elsewhere kept the groups of its stale `.crt`, or was revoked if that was listed. We landed that mistake, and found it by reading. A later certificate there may narrow: `TestADemotionThatIsOnlyOnRecordCounts` |
 | Sign again for every earlier key | It would give a fresh certificate to a key that may have been replaced because it was lost. Only keys that have joined get one |
 | Block the earlier keys for good | Which key is in use is a guess while the host is off. A wrong guess would revoke the machine |
 | Have a failed `init` revoke what it has recorded | 900 hosts would fill the blocklist for a year. Its rows stay `Reserved`, and the next run takes them over |

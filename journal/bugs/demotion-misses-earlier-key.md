@@ -6,8 +6,8 @@
 
 **Cause.** `fleet groups` changed the latest key alone.
 
-**Fix.** It writes its grant into every key of the machine. Each that has joined gets a new certificate.
+**Fix.** It writes its grant into every key of the machine. Each that has joined gets a new certificate. `cert sign` does the same to a machine that has joined.
 
 **Tried or considered.** [The design](../fleet-rights.md) has the options that were dropped.
 
-**Test.** `TestADemotionCoversEveryKeyOfTheMachine`.
+**Test.** `TestADemotionCoversEveryKeyOfTheMachine`, `TestANewKeyWithFewerGroupsDemotesTheMachine`.

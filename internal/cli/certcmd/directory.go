@@ -46,13 +46,19 @@ func (d Directory) OpenCA() (*pki.Signer, error) {
 // Stamp returns a text that changes with any file that Records reads.
 func (d Directory) Stamp() (string, error) {
 	entries, err := os.ReadDir(d.Path)
-	sum := sha256.New()
+	names := nestedFiles(d.Path)
 	for _, entry := range entries {
 		if name := entry.Name(); config.IsYAML(name) || slices.Contains([]string{".crt", ".pem", ".txt"}, filepath.Ext(name)) {
-			fmt.Fprintf(sum, "%q", name)
-			if info, err := os.Stat(d.File(name)); err == nil { // or Records names the file
-				fmt.Fprintln(sum, info.Size(), info.ModTime().UnixNano())
-			}
+			names = append(names, name)
+		}
+	}
+	const reading = 2 // raised when an import comes to other conclusions, so that each directory is read again
+	sum := sha256.New()
+	fmt.Fprintln(sum, reading)
+	for _, name := range names {
+		fmt.Fprintf(sum, "%q", name)
+		if info, err := os.Stat(d.File(name)); err == nil { // or Records names the file
+			fmt.Fprintln(sum, info.Size(), info.ModTime().UnixNano())
 		}
 	}
 	return fmt.Sprintf("%x", sum.Sum(nil)), err
@@ -64,6 +70,8 @@ func (d Directory) Records() (r admin.Records, err error) {
 		return r, err
 	}
 	all, unread := onRecord(d.Path)
+	nested, err := d.nestedCerts()
+	all, unread = append(all, nested...), errors.Join(unread, err)
 	r.All = slices.DeleteFunc(all, func(c cert.Certificate) bool { return c.IsCA() || len(c.Networks()) == 0 })
 	inUse, _ := neighbours(d.Cmd, d.Path) // onRecord has judged the same files
 	for i, c := range inUse {

@@ -74,6 +74,9 @@ func TestNoOtherToolUndoesADemotion(t *testing.T) {
 			if !r.policy().Blocks(certIn(t, again)) || r.row("desk").Revoked {
 				t.Errorf("the blocklist has %q, and the host is %+v", r.policy().Blocklist, r.row("desk"))
 			}
+			if kind == "Nebula host" {
+				wantText(t, r.run("status"), `the group "admin".* is blocked`)
+			}
 			wantGroups(t, r.run("export", "desk"), "artist")
 		})
 	}
@@ -316,4 +319,46 @@ func TestRevocationCoversCertificatesThatAreNotOnRecord(t *testing.T) {
 			t.Error("the successor is revoked")
 		}
 	})
+}
+
+func TestADemotionThatIsOnlyOnRecordCounts(t *testing.T) {
+	t.Parallel()
+	for _, listed := range []bool{false, true} {
+		r := newRig(t).serve()
+		a := r.applicant(r.token())
+		stale := r.signOffRecord(a, asDesk("--groups", "admin,artist")...)
+		nextSecond()
+		write(t, r.file("replaced.pem"), r.signOffRecord(a, asDesk("--groups", "artist", "--duration", "100h", "--version", "1,2")...))
+		if listed {
+			write(t, r.file("blocklist.yml"), pki.Fingerprint(certIn(t, stale)))
+		}
+		r.put("desk.crt", stale)
+		r.put("notes.txt", "")
+		exported := r.run("export", "desk")
+		if wantGroups(t, exported, "artist"); !strings.Contains(exported, "BEGIN NEBULA CERTIFICATE-") {
+			t.Error("version 1 is left out")
+		}
+	}
+}
+
+func TestANewKeyWithFewerGroupsDemotesTheMachine(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	a := r.applicant(r.token())
+	earlier := a.mustAdopt(t, r.signOffRecord(a, asDesk("--groups", "admin,artist")...))
+	r.sign(asDesk("--groups", "artist", "--out-crt", r.file("desk.crt"), "--out-key", r.file("desk.key"))...)
+	if wantGroups(t, r.shows(a, earlier), "artist"); !r.policy().Blocks(certIn(t, earlier)) {
+		t.Error("the earlier key is still an admin's")
+	}
+}
+
+func TestHostsInSubfoldersAreOnRecord(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	check(t, os.MkdirAll(r.file("hosts/desk"), 0o700))
+	r.put("hosts/other-network.crt", read(t, newRig(t, "--network", "10.7.0.0/16").file("north.crt")))
+	r.put("hosts/desk/host.crt", r.signOffRecord(r.applicant(r.token()), asDesk()...))
+	if hosts := r.status().Hosts; len(hosts) != 2 || hosts[0].Name != "desk" {
+		t.Errorf("the hosts are %+v", hosts)
+	}
 }

@@ -89,6 +89,18 @@ func (c *census) hostProblems(h HostStatus, m *store.Membership) (found problems
 	return found
 }
 
+// deniedGroup tells of a certificate that may be cutting a host off, as nothing sends it another.
+func (c *census) deniedGroup(h *store.Host) (found problems) {
+	for _, issued := range h.Issued {
+		if i := slices.IndexFunc(issued.Groups, h.Denies); i >= 0 && h.Membership == nil && !issued.Blocked && c.now.Before(issued.NotAfter) {
+			found.add("groups", warning, "set its groups with 'laneway fleet groups', and give it the file from 'laneway fleet export'",
+				"One of its certificates has the group %q, which the fleet has not given it, and is blocked.", issued.Groups[i])
+			break
+		}
+	}
+	return found
+}
+
 func severityOf(left time.Duration) string {
 	if left < 0 {
 		return failure

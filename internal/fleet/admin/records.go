@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -118,6 +117,9 @@ func (r Records) addTo(h *store.Host, k keyRecords, trust *store.Trust, now time
 	}
 	// Hosts would refuse these, so they replace no certificate that works.
 	untrusted := func(c cert.Certificate) bool {
+		if !known || c.Issuer() == h.Current.Issuer {
+			return false
+		}
 		ca, _, err := trust.Issuer(c)
 		return err != nil || ca.State == store.CARetired
 	}
@@ -129,20 +131,16 @@ func (r Records) addTo(h *store.Host, k keyRecords, trust *store.Trust, now time
 					h.Find(c).Blocked = true
 				}
 			}
-		case !known || certs[0].Issuer() == h.Current.Issuer || !untrusted(certs[0]):
+		case !untrusted(certs[0]):
 			h.Learn(certs, now)
 		}
 	}
-	if h.Record(k.all...); h.Certificate == "" {
-		last := slices.MaxFunc(k.all, func(a, b cert.Certificate) int {
-			return cmp.Or(a.NotAfter().Compare(b.NotAfter()), a.NotBefore().Compare(b.NotBefore()))
-		})
-		h.Assign([]cert.Certificate{last}, time.Time{}, store.Recorded)
-	}
+	h.Record(k.all...)
 	for _, c := range slices.Concat(judged, unjudged) {
 		entry := h.Find(c)
 		entry.Blocked, entry.Listed = true, true
 	}
+	h.Infer(slices.DeleteFunc(k.all, untrusted), now)
 	held, err := h.Certs()
 	if slices.ContainsFunc(held, list.Blocks) || slices.ContainsFunc(held, r.Pruned) || undoes(held, unjudged) {
 		h.Revoked = h.Revoked || !r.Partial

@@ -112,9 +112,30 @@ func (a Admin) Assign(ctx context.Context, certs []cert.Certificate) (warnings [
 		if h.Choose(certs, a.Now()); slices.ContainsFunc(certs, h.Blocks) {
 			return errors.New("this very certificate has been signed before, and is blocked: choose another --duration")
 		}
-		return nil
+		demoted, err := a.limitOtherKeys(tx, h)
+		if demoted {
+			warnings = append(warnings, fmt.Sprintf("the other keys of %s lose the groups that this certificate lacks", describe(h)))
+		}
+		return err
 	})
 	return warnings, err
+}
+
+// limitOtherKeys holds the other keys of a machine that has joined to the groups of h, and reports whether one loses any.
+func (a Admin) limitOtherKeys(tx *store.Tx, h *store.Host) (demoted bool, err error) {
+	keys, err := tx.HostsAt(h.Current.Addrs[0])
+	keys = slices.DeleteFunc(keys, func(k *store.Host) bool { return k.ID == h.ID || k.Machine() != h.Machine() || k.ShutOut() })
+	if !slices.ContainsFunc(append(keys, h), func(k *store.Host) bool { return k.Membership != nil }) {
+		return false, err
+	}
+	for _, k := range keys {
+		k.SetGrant(h.Current.Groups, a.Now())
+		demoted = demoted || slices.ContainsFunc(k.Current.Groups, k.Denies)
+		if err := tx.PutHost(k); err != nil {
+			return false, err
+		}
+	}
+	return demoted, err
 }
 
 // checkClashes refuses the name or address of another machine that has joined, and warns of one that has not, which may be gone.

@@ -147,6 +147,7 @@ func (c *census) describe(h *store.Host) HostStatus {
 	}
 	if !h.ShutOut() {
 		s.Problems = append(s.Problems, c.hostProblems(s, h.Membership)...)
+		s.Problems = append(s.Problems, c.deniedGroup(h)...)
 	}
 	if s.Online {
 		s.Problems = append(s.Problems, r.Problems...)

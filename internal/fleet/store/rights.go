@@ -83,6 +83,33 @@ func (h *Host) Learn(certs []cert.Certificate, now time.Time) {
 	}
 }
 
+// Infer takes the certificates that were once signed for the key, and are on record. The latest stands in if no better source
+// has given one. It also does if it shows a demotion which the host's file has missed.
+func (h *Host) Infer(signed []cert.Certificate, now time.Time) {
+	if len(signed) == 0 || h.managed() || h.Source == Chosen || h.Source == Reserved {
+		return
+	}
+	certs := h.latest(signed, now)
+	if held, _ := h.Certs(); len(held) > 0 && h.Source != Recorded {
+		demotion := !covers(certs, held) && !pki.SameRights(newest(certs), newest(held)) && (h.ShutOut() || covers(held, certs))
+		if !demotion || !begins(certs).After(begins(held)) || expired(certs, now) || h.Find(newest(certs)).Blocked {
+			return
+		}
+	}
+	if pki.EncodeCerts(certs...) != h.Certificate {
+		h.Assign(certs, time.Time{}, Recorded)
+	}
+}
+
+// latest returns the last certificate to begin, of the valid ones if there are any, with its other version.
+func (h *Host) latest(signed []cert.Certificate, now time.Time) []cert.Certificate {
+	signed = slices.SortedStableFunc(slices.Values(signed), byBeginning)
+	if valid := slices.DeleteFunc(slices.Clone(signed), func(c cert.Certificate) bool { return now.After(c.NotAfter()) }); len(valid) > 0 {
+		signed = valid
+	}
+	return h.pair(signed[len(signed)-1], signed, now)
+}
+
 // Choose takes the certificates that an operator has signed with "cert sign". They end the other groups only of a host that will
 // be sent them and can use them at once. Any other would be cut off until somebody installs them.
 func (h *Host) Choose(certs []cert.Certificate, now time.Time) {
@@ -132,15 +159,21 @@ func (h *Host) Adopt(shown []cert.Certificate, now time.Time) {
 
 // WithPartner returns certs, and with a single one the host's other version, if the two can be used together.
 func (h *Host) WithPartner(certs []cert.Certificate, now time.Time) []cert.Certificate {
+	if len(certs) > 1 {
+		return certs
+	}
 	held, _ := h.Certs() // none for a new host
-	for _, other := range held {
-		pair := []cert.Certificate{certs[0], other}
-		if len(certs) == 1 && other.Version() != certs[0].Version() && pki.SameRights(other, certs[0]) &&
-			other.Issuer() == certs[0].Issuer() && !expired(pair, now) && !h.Blocks(other) {
+	return h.pair(certs[0], held, now)
+}
+
+func (h *Host) pair(c cert.Certificate, others []cert.Certificate, now time.Time) []cert.Certificate {
+	for _, other := range slices.Backward(others) {
+		pair := []cert.Certificate{c, other}
+		if other.Version() != c.Version() && other.Issuer() == c.Issuer() && pki.SameRights(other, c) && !expired(pair, now) && !h.Blocks(other) {
 			return pki.ByVersion(pair)
 		}
 	}
-	return certs
+	return []cert.Certificate{c}
 }
 
 // inForce returns a host's certificates by version. Of two that grant different things, only the later counts.
