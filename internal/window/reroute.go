@@ -19,8 +19,9 @@ type level struct {
 
 // floor sums up the rounds whose shortest delay was about the lowest.
 type floor struct {
-	delay, held      time.Duration
-	rounds           int
+	delay, held time.Duration
+	// missed counts the rounds since the last of them.
+	rounds, missed   int
 	slowest, fastest float64
 }
 
@@ -36,12 +37,14 @@ func (c *Controller) rerouted(rate float64, took time.Duration) bool {
 	}
 	l.total = tally{l.total.all + r.total.all, l.total.lost + r.total.lost, l.total.runs + r.total.runs}
 	margin := noise + c.queue.scatter/2
-	if f.rounds == 0 || r.quickest < f.delay-margin {
+	// A round that was late by chance, just before the route changed, has left too low a floor.
+	if f.rounds == 0 || r.quickest < f.delay-margin || f.missed >= f.rounds*levelRounds {
 		*f = floor{delay: r.quickest, slowest: rate}
 	} else if r.quickest > f.delay+margin {
+		f.missed++
 		return false
 	}
-	f.held, f.rounds = f.held+min(took, 2*c.delays.smoothed), f.rounds+1
+	f.held, f.rounds, f.missed = f.held+min(took, 2*c.delays.smoothed), f.rounds+1, 0
 	f.slowest, f.fastest = min(f.slowest, rate), max(f.fastest, rate)
 	return f.held >= levelTime && f.rounds >= levelRounds && f.fastest > levelSpread*f.slowest && l.total.runs <= l.before.chance(2*l.before.runs, l.total.all)
 }
