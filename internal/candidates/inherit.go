@@ -51,3 +51,19 @@ func (l *Listener) Inherit(a *handover.Agreement, act plane.Activity) {
 		l.missed = l.Probed
 	}
 }
+
+// Save lists the sessions that still count.
+func (s *Sessions) Save(now mono.Time) (saved []handover.NATSession) {
+	for held, used := range s.used {
+		saved = append(saved, handover.NATSession{Port: held.port, To: held.to, Idle: now.Sub(used)})
+	}
+	return saved
+}
+
+// Inherit takes what Save returned.
+func (s *Sessions) Inherit(saved []handover.NATSession, now mono.Time) {
+	s.used = map[session]mono.Time{}
+	for _, held := range saved {
+		s.used[session{held.Port, held.To}] = now.Add(-held.Idle)
+	}
+}

@@ -1,6 +1,8 @@
 package candidates
 
 import (
+	"hash/crc32"
+
 	"laneway/internal/mono"
 	"laneway/internal/underlay"
 	"laneway/internal/wire"
@@ -30,6 +32,19 @@ func (ps *Set) Reflect(r wire.Reflection) {
 	default:
 		ps.OwnNAT = wire.ChangesPorts
 	}
+	ps.fixOrder()
+}
+
+// fixOrder has every tunnel to a peer, in any process, begin at the same place in the pool, if a NAT on the way may ration its sessions.
+func (ps *Set) fixOrder() {
+	if ps.OwnNAT != wire.ChangesPorts && ps.Peer.NAT != wire.ChangesPorts {
+		return
+	}
+	first := 1 + int(crc32.ChecksumIEEE(ps.Primary.Addr.Addr().AsSlice())>>16^uint32(ps.Primary.Addr.Port()))%len(ps.host.Pool)
+	if pr := ps.Pairs[0]; pr.first != first {
+		pr.first, pr.reach = first, min(pr.reach, 1)
+		ps.searchPorts = pr.firstPorts(ps.host.Pool)
+	}
 }
 
 // presumeClosed takes a pair to admit only the paths that the peer opens, until one from our pool is answered.
@@ -48,6 +63,11 @@ func (ps *Set) Closed() bool {
 		}
 	}
 	return pr.presumed || closed >= minClosed
+}
+
+// MixedNATs reports whether one host's NAT keeps ports and the other's changes them, so that only a scan can open a way between them.
+func (ps *Set) MixedNATs() bool {
+	return ps.OwnNAT != wire.NoNAT && ps.Peer.NAT != wire.NoNAT && ps.OwnNAT != ps.Peer.NAT
 }
 
 // NeedsScan reports whether our own NAT keeps out the peer's pool, whose ports its NAT changes, so that no request can name them.

@@ -3,6 +3,7 @@ package candidates
 import (
 	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"laneway/internal/mono"
@@ -128,6 +129,11 @@ func (s *Sessions) Len(now mono.Time) int {
 
 func (s *Sessions) holds(route underlay.Path) bool {
 	return s.used[session{route.Port, route.Addr}] != 0
+}
+
+// Unused reports whether our NAT has no session for a route to the peer's primary address.
+func (ps *Set) Unused(route underlay.Path) bool {
+	return !ps.host.Sessions.holds(route) && !route.SameEnds(ps.Primary) && !slices.ContainsFunc(ps.Pairs[0].standby, route.SameEnds)
 }
 
 // Sent notes that something has left on a route.

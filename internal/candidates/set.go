@@ -122,6 +122,7 @@ func (ps *Set) SetPrimary(primary underlay.Path) {
 	pr.Route, pr.Proved = primary, true
 	ps.Primary, ps.Pairs, ps.links = primary, slices.Insert(others, 0, pr), nil
 	ps.searchPorts = pr.firstPorts(ps.host.Pool)
+	ps.fixOrder()
 }
 
 // SearchPorts returns those that our Hello names.

@@ -21,7 +21,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(SendSocket{}, "Card"),
 	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotAfter"),
 	cmpopts.IgnoreFields(Lane{}, "Pace"),
-	cmpopts.IgnoreFields(State{}, "FirstCalls", "LastWays"),
+	cmpopts.IgnoreFields(State{}, "FirstCalls", "LastWays", "NATSessions"),
 	cmpopts.IgnoreFields(Order{}, "Streams", "Channels", "HeldFrames"),
 	cmpopts.IgnoreFields(Setup{}, "Blocklists", "Paths", "Fleet", "History"),
 	cmpopts.IgnoreFields(Call{}, "CallBack", "Control", "Data"),

@@ -76,8 +76,9 @@ type State struct {
 	// PathFailed is how long ago some path was last found dead, or 0 if none has been.
 	PathFailed time.Duration
 	// FirstCalls are handshakes to hosts that have no tunnel yet, and so may run Nebula.
-	FirstCalls []FirstCall
-	LastWays   []LastWay
+	FirstCalls  []FirstCall
+	LastWays    []LastWay
+	NATSessions []NATSession
 	// Waiting are the packets that wait for a tunnel.
 	Waiting []Waiting
 	// Fragmented are the datagrams whose later fragments may still be in the device, the older ones of each queue first.
@@ -86,6 +87,13 @@ type State struct {
 	SendSockets []SendSocket
 	// DNS is nil unless the host serves it. Its descriptor goes ahead of those.
 	DNS *DNSSocket
+}
+
+// NATSession is one that counts against lanes.nat.sessions. Port is a slot.
+type NATSession struct {
+	Port int
+	To   netip.AddrPort
+	Idle time.Duration
 }
 
 // LastWay is how a peer was reached until it fell silent. Path is zero if that was by a relay.

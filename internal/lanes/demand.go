@@ -163,7 +163,7 @@ func (k *driver) ready(l *lane) bool {
 // publish tells the sending threads which lanes they may use.
 func (k *driver) publish(now mono.Time) {
 	k.tunnel.Placer().SetHeldBack(k.base().RTT.Min > path.ReportInterval || slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.isFull(now) }))
-	k.tunnel.SetMTU(k.mtu.size()) // which another tunnel to the peer may have found
+	k.publishMTU() // which another tunnel to the peer may have found
 	if len(k.lanes) == 1 {
 		return
 	}

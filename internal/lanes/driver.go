@@ -208,7 +208,7 @@ func (k *driver) receive(e plane.Event, now mono.Time) mono.Time {
 	case *wire.OpenPaths:
 		k.puncher.openPaths(msg, now)
 	case *wire.Rendezvous:
-		k.host.Signalled(k.tunnel, msg, now)
+		k.host.Signalled(k.tunnel, msg, e.From.Addr, now)
 	case *wire.Summary:
 		k.summary.heardSummary(msg, now)
 		return mono.Never

@@ -88,8 +88,8 @@ type Options struct {
 	Migrate func(*plane.Tunnel, plane.Path, mono.Time)
 	// Remotes returns the addresses that others give for a tunnel's peer.
 	Remotes func(*plane.Tunnel) []netip.AddrPort
-	// Signalled takes a message for package rendezvous, and ScanNear has that open our NAT to the ports around a peer's.
-	Signalled func(*plane.Tunnel, *wire.Rendezvous, mono.Time)
+	// Signalled takes a message for package rendezvous, with its source, and ScanNear has that open our NAT to the ports around a peer's.
+	Signalled func(*plane.Tunnel, *wire.Rendezvous, netip.AddrPort, mono.Time)
 	ScanNear  func(netip.AddrPort, mono.Time)
 	// OwnAddress says whether an underlay address is one of this host's.
 	OwnAddress func(netip.Addr) bool
@@ -107,7 +107,9 @@ type host struct {
 	Options
 	candidates.Host
 	stats Stats
-	buf   []byte
+	// unused has the ports for SignalAnew.
+	unused path.Pool
+	buf    []byte
 	// nonces draws the IDs that probes carry, which peers must not be able to predict.
 	nonces *rand.Rand
 	// drivers is Manager.links.

@@ -9,6 +9,7 @@ import (
 	"laneway/internal/candidates"
 	"laneway/internal/mono"
 	"laneway/internal/path"
+	"laneway/internal/plane"
 )
 
 // Reasons for a move, beside a path.Fault and a schedule.Reason.
@@ -103,6 +104,10 @@ func (en *env) followPrimary(now mono.Time) {
 	old, primary := en.paths.Primary, en.tunnel.Path()
 	if primary == old {
 		return
+	}
+	if old.Relay != nil && (primary.Relay == nil || plane.HopOf(primary).Path().Addr.Addr() != plane.HopOf(old).Path().Addr.Addr()) && en.nextTick != mono.Never {
+		en.mtu.unmeasured = now
+		en.publishMTU()
 	}
 	en.paths.SetPrimary(primary)
 	for _, l := range slices.Backward(en.lanes) { // the base last, as another lane may be on the new primary path

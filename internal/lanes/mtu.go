@@ -18,6 +18,8 @@ type pathMTU struct {
 	device, room, full int
 	// passed is when something of the size in force last got through, on any path.
 	passed mono.Time
+	// unmeasured is when the tunnel left its relay for a way whose width is not yet known, or 0.
+	unmeasured mono.Time
 
 	// While a search is under way, on is the path that it has probed since began. This round has sizes step apart up to high, until due.
 	on         *path.Path
@@ -62,16 +64,20 @@ func (m *pathMTU) answered(probe *path.Probe) {
 	}
 }
 
+// control counts the probes that are no longer than the longest answered.
+func (m *pathMTU) control() (n int) {
+	for _, size := range m.sent {
+		if size <= m.longest {
+			n++
+		}
+	}
+	return n
+}
+
 // conclusive reports whether the longer probes were lost for their length. The others are the control: most of them must have
 // been answered, and loss that is blind to length must be unlikely to have spared only them (Fisher's exact test).
 func (m *pathMTU) conclusive() bool {
-	control := 0
-	for _, size := range m.sent {
-		if size <= m.longest {
-			control++
-		}
-	}
-	chance := 1.0
+	control, chance := m.control(), 1.0
 	for i := range min(m.answers, control) {
 		chance *= float64(control-i) / float64(len(m.sent)-i)
 	}
@@ -104,6 +110,9 @@ func (m *pathMTU) next(cheaper, hurry bool) []int {
 	default:
 		return slices.Repeat(m.round(m.longest, m.longest+1), mtuSteps/2)
 	}
+	if m.longest > 0 && m.began >= m.unmeasured && m.answers >= m.control() { // a hop may pass the longest in pieces, and lose shorter ones
+		m.unmeasured = 0
+	}
 	m.on, m.sent, m.Unconfirmed = nil, nil, m.Limit != 0 && m.Limit != before
 	return nil
 }
@@ -126,7 +135,16 @@ func (en *env) fitDevice() {
 	if en.mtu.full = max(en.mtu.device, en.mtu.Frames); en.mtu.room != 0 {
 		en.mtu.full = min(en.mtu.full, en.mtu.room)
 	}
-	en.tunnel.SetMTU(en.mtu.size())
+	en.publishMTU()
+}
+
+// publishMTU has the plane slice what may not pass.
+func (en *env) publishMTU() {
+	if en.mtu.unmeasured != 0 {
+		en.tunnel.SetMTU(minMTU - wire.FrameOverhead)
+	} else {
+		en.tunnel.SetMTU(en.mtu.size())
+	}
 }
 
 // narrow returns the width of a path that is narrower than the peer's routes, or else 0.
@@ -166,13 +184,16 @@ func (ms *mtuSearch) baseIsDead(now mono.Time) bool {
 // sizeMTU runs the search.
 func (ms *mtuSearch) sizeMTU(now mono.Time) {
 	m := &ms.mtu
-	if m.Limit != 0 && (ms.busy || m.Unconfirmed) && now.Sub(m.Searched) >= raiseInterval {
+	if now.Sub(m.unmeasured) > giveUp {
+		m.unmeasured = 0
+	}
+	if m.unmeasured != 0 || m.Limit != 0 && (ms.busy || m.Unconfirmed) && now.Sub(m.Searched) >= raiseInterval {
 		ms.searchMTU(ms.base(), now)
 	}
 	if before := m.size(); m.on != nil && now >= m.due {
 		dead := ms.baseIsDead(now)
 		if ms.probeSizes(m.next(ms.paths.CostOf(m.on.Route) < ms.paths.CostOf(ms.base().Route), dead), now); m.size() != before {
-			if ms.tunnel.SetMTU(m.size()); before >= m.device && m.size() > before { // only frames gain, and no path has been misjudged
+			if ms.publishMTU(); before >= m.device && m.size() > before { // only frames gain, and no path has been misjudged
 				return
 			}
 			ms.host.Log.Info("path width changed", "peer", ms.name, "mtu", m.size())

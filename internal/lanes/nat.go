@@ -24,8 +24,23 @@ func (m *Manager) Signal(t *plane.Tunnel, msg wire.LaneMessage, now mono.Time) {
 	}
 }
 
-// NATSessions counts those that lanes.nat.sessions bounds.
-func (m *Manager) NATSessions(now mono.Time) int { return m.host.Sessions.Len(now) }
+// SignalAnew sends a message from a port that has not lately sent to the peer, and so opens a session in our NAT.
+func (m *Manager) SignalAnew(t *plane.Tunnel, msg wire.LaneMessage, now mono.Time) {
+	k := m.links[t]
+	if k == nil {
+		return
+	}
+	route := k.paths.Primary
+	for range m.host.Ports[1:] {
+		if route.Port = m.host.unused.NextPooled(len(m.host.Ports)); k.paths.Unused(route) {
+			k.send(route, msg, 0, now)
+			return
+		}
+	}
+}
+
+// NATSessions returns those that lanes.nat.sessions bounds.
+func (m *Manager) NATSessions() *candidates.Sessions { return &m.host.Sessions }
 
 // Poll asks a silent peer for a sign of life by other paths than the base's. It answers on each, and neither host begins a search.
 func (m *Manager) Poll(t *plane.Tunnel, now mono.Time) {

@@ -22,6 +22,8 @@ type discoverer struct {
 	relays    *relay.Manager
 	lanes     *lanes.Manager
 	responder *responder
+	liveness  *liveness
+	ownNAT    func(mono.Time) NATStatus
 	resolve   func(name string)
 }
 
@@ -84,7 +86,15 @@ func (d *discoverer) called(host netip.Addr, from netip.AddrPort, now mono.Time)
 }
 
 func (d *discoverer) sought(host netip.Addr, now mono.Time) {
-	if t := d.carrier(host); t != nil {
+	switch t := d.carrier(host); {
+	case t == nil:
+		// Our NAT will not let it in, so the two handshakes cannot cross.
+		if slices.Contains(d.Self.Config.Relay.Relays, host) && d.ownNAT(now).Kind == wire.ChangesPorts {
+			d.reverseHandshake(host, 0, now)
+		}
+	case t.Quirks().SendsNoReports && d.relays.HasEntries(t) && !d.Self.Config.Relay.AmRelay:
+		d.liveness.awaitAnswer(t, true, now)
+	default:
 		d.lanes.Sought(t.Tunnel, now)
 	}
 }

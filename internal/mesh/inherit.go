@@ -50,6 +50,7 @@ func (m *Mesh) Save(now mono.Time) *handover.Saving {
 	saver := m.plane.Save(now)
 	state := &handover.State{Epoch: saver.Epoch, Waiting: saver.Waiting(), Fragmented: saver.Fragmented, Resolved: m.discovery.SaveNames()}
 	m.nebulaPaths.Save(state, now)
+	state.NATSessions = m.lanes.NATSessions().Save(now)
 	state.FirstCalls, state.LastWays = m.dialer.SaveFirstDials(now), m.dialer.SaveLastWays()
 	return handover.NewSaving(state, len(peers), func(i int) handover.Peer { return m.savePeer(peers[i], saver, now) })
 }
@@ -136,6 +137,7 @@ func (h *Successor) Inherit(state *handover.State, peers iter.Seq[*handover.Peer
 	h.plane.Inherit(state)
 	h.discovery.InheritNames(state.Resolved)
 	h.nebulaPaths.Inherit(state, now)
+	h.lanes.NATSessions().Inherit(state.NATSessions, now)
 	h.dialer.InheritLastWays(state.LastWays)
 	for p := range peers {
 		before := len(h.tunnels)

@@ -361,7 +361,7 @@ func (l *liveness) probe(t *hostmap.Tunnel, now mono.Time) {
 		gap = min(hostmap.SlowGap, (hostmap.QuickGap*4+t.RoundTrip())<<min(p.tests, hostmap.QuickTests))
 	// A search has failed already, so there are no quick tests.
 	case p.symptom == hostmap.Unreachable:
-		redial = redial || p.tests > 0 && (l.dialer.Len() < hostmap.Few || l.relays.Stranded(t))
+		redial = redial || p.tests > 0 && (l.dialer.Len() < hostmap.Few || l.relays.HasSpare(t))
 		if p.tests == 0 {
 			gap = hostmap.QuickGap * hostmap.QuickTests
 		}
@@ -380,6 +380,9 @@ func (l *liveness) probe(t *hostmap.Tunnel, now mono.Time) {
 		}
 	} else if redial {
 		l.dialer.Start(t.Peer.Addr, dial.ForLostTunnel, t.Own.Cert.Version(), now)
+	}
+	if c := l.lanes.Candidates(t.Tunnel); redial && c != nil && c.MixedNATs() && len(l.dialer.RelaysTo(t.Peer.Addr)) == 0 {
+		l.rendezvous.Call(t.Peer.Addr, wire.NeedTunnel, now)
 	}
 	switch {
 	case l.nebulaPaths.Monitors(t) && p.symptom != hostmap.GotRecvError: // which paces its own tests

@@ -19,7 +19,7 @@ type NATStatus struct {
 
 // NAT describes the host's NAT.
 func (m *Mesh) NAT(now mono.Time) NATStatus {
-	s := NATStatus{Sessions: m.lanes.NATSessions(now)}
+	s := NATStatus{Sessions: m.lanes.NATSessions().Len(now)}
 	for _, host := range m.self.Config.StaticHosts {
 		t := m.table.Primary(host.Addr)
 		if t == nil {

@@ -125,7 +125,7 @@ func (s *switchboard) Called(addr netip.Addr, from netip.AddrPort, now mono.Time
 }
 
 func (s *switchboard) RelaysOf(addr netip.Addr) []netip.Addr {
-	return s.discovery.Relays(addr)
+	return s.dialer.RelaysTo(addr)
 }
 
 func (s *switchboard) Pairs(t *hostmap.Tunnel, costly bool) []plane.Path {
@@ -164,6 +164,10 @@ func (s *switchboard) NAT(t *hostmap.Tunnel) wire.NAT {
 func (s *switchboard) AdjacentPorts(t *hostmap.Tunnel) bool {
 	c := s.lanes.Candidates(t.Tunnel)
 	return c != nil && c.AdjacentPorts()
+}
+
+func (s *switchboard) SignalAnew(t *hostmap.Tunnel, msg wire.LaneMessage, now mono.Time) {
+	s.lanes.SignalAnew(t.Tunnel, msg, now)
 }
 
 func (s *switchboard) Signal(t *hostmap.Tunnel, msg wire.LaneMessage, now mono.Time) {

@@ -110,3 +110,6 @@ func (n *nat) in(public uint16, from netip.AddrPort, now mono.Time) uint16 {
 	}
 	return n.follow(n.inward[pinhole{public, from}], now)
 }
+
+// OpenOtherNATSessions has other programs behind a SymmetricNAT take its next n ports.
+func (h *Host) OpenOtherNATSessions(n uint16) { h.nat.next += n }

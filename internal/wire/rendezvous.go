@@ -20,6 +20,8 @@ const (
 	StepRefusal
 	// StepScanned: it has opened its NAT to many of the receiver's ports.
 	StepScanned
+	// StepShow is for the lighthouse alone. It has come by a new session in the sender's NAT.
+	StepShow
 )
 
 // Need is what a caller is after. An answer repeats it.

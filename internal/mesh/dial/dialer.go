@@ -270,7 +270,7 @@ func (d *Dialer) ask(dl *Dial, now mono.Time) {
 
 // located reports whether there is anywhere to send a message 1 for addr.
 func (d *Dialer) located(addr netip.Addr) bool {
-	return d.Table.Primary(addr) != nil || len(d.remotes(addr))+len(d.relaysTo(addr)) > 0
+	return d.Table.Primary(addr) != nil || len(d.remotes(addr))+len(d.RelaysTo(addr)) > 0
 }
 
 // spread sends message 1 to the addresses that this attempt has not yet tried, and by relay.
@@ -305,7 +305,7 @@ func (d *Dialer) spread(dl *Dial, now mono.Time) {
 	if !d.Self.Config.Relay.UseRelays || direct && dl.purpose == ForRenewal {
 		return
 	}
-	for _, relay := range d.relaysTo(dl.addr) {
+	for _, relay := range d.RelaysTo(dl.addr) {
 		if relay != dl.addr {
 			d.mesh.RequestEntry(relay, dl.addr, dl.purpose == ForSilence, now)
 		}

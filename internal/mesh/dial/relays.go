@@ -10,8 +10,8 @@ import (
 	"laneway/internal/plane"
 )
 
-// relaysTo returns the relays to dial a host by. One that lists none, yet was on a relay, had dialled us by one of ours.
-func (d *Dialer) relaysTo(addr netip.Addr) []netip.Addr {
+// RelaysTo returns the relays to dial a host by. One that lists none, yet was on a relay, had dialled us by one of ours.
+func (d *Dialer) RelaysTo(addr netip.Addr) []netip.Addr {
 	listed, dl := d.discovery.Relays(addr), d.byAddr[addr]
 	if len(listed) == 0 && (d.relayed(addr) || d.lastWays.relayed(addr) || dl != nil && dl.byRelay) {
 		listed = slices.Clone(d.Self.Config.Relay.Relays)

@@ -53,7 +53,7 @@ func (d *Dialer) Pending() []Status {
 func (d *Dialer) status(dl *Dial) Status {
 	s := Status{
 		Addr: dl.addr, Since: dl.began, Attempts: dl.attempts, Answer: dl.answer,
-		Remotes: slices.Clone(dl.tried), Relays: d.relaysTo(dl.addr),
+		Remotes: slices.Clone(dl.tried), Relays: d.RelaysTo(dl.addr),
 	}
 	if len(s.Relays) == 0 || !d.Self.Config.Relay.UseRelays {
 		s.Forbidden = d.whyNone(s.Remotes)

@@ -18,6 +18,8 @@ const (
 	// raceGap is the time between races. One that another relay wins is repeated at once, until that has won so many in a row.
 	raceGap    = 30 * time.Second
 	winsToMove = 3
+	// The repeats have trainLength tests by each relay. One that loses 2% on each hop passes both once in 200 times.
+	trainLength = 64
 	// raceTime is how long replies are waited for.
 	raceTime = time.Second
 	// A relay wins by leastLead, and by one part in leadShare of the round trip.
@@ -38,8 +40,9 @@ type choice struct {
 }
 
 type runner struct {
-	entry *Entry
-	took  time.Duration // raceTime until it is answered
+	entry   *Entry
+	took    time.Duration // raceTime until it is answered
+	replies int
 }
 
 func choiceOf(t *hostmap.Tunnel) *choice { return hostmap.StateOf[choice](t) }
@@ -69,7 +72,7 @@ func (r *Manager) startRace(t *hostmap.Tunnel, now mono.Time) mono.Time {
 	if current == nil || !t.Flowing(idleTime, now) || !r.Self.Config.Relay.UseRelays {
 		return later
 	}
-	runners, asked := []runner{{current, raceTime}}, false
+	runners, asked := []runner{{entry: current, took: raceTime}}, false
 	for _, addr := range r.mesh.RelaysOf(t.Peer.Addr) {
 		relayTunnel := r.Table.Primary(addr)
 		// No gain in delay makes up for the loss of all paths but one.
@@ -77,7 +80,7 @@ func (r *Manager) startRace(t *hostmap.Tunnel, now mono.Time) mono.Time {
 			continue
 		}
 		if e := entriesOf(relayTunnel).byTarget[current.target]; e != nil && e.usable() && e.role == Endpoint {
-			runners = append(runners, runner{e, raceTime})
+			runners = append(runners, runner{entry: e, took: raceTime})
 		} else if now.Sub(c.began) >= raceGap {
 			r.requestOn(relayTunnel, current.target, now)
 			asked = true
@@ -90,9 +93,15 @@ func (r *Manager) startRace(t *hostmap.Tunnel, now mono.Time) mono.Time {
 	default:
 		c.runners = runners[:min(len(runners), maxRunners)]
 	}
-	for i, each := range c.runners {
-		r.Out.Count.Tx.TestRequest++
-		t.SendOn(each.entry.relay.Path(), wire.TypeTest, wire.SubtypeTestRequest, (hostmap.FirstRaceLabel + wire.Label(i)).Body(), now)
+	tests := 1
+	if c.winner != nil {
+		tests = trainLength
+	}
+	for range tests {
+		for i, each := range c.runners {
+			r.Out.Count.Tx.TestRequest++
+			t.SendOn(each.entry.relay.Path(), wire.TypeTest, wire.SubtypeTestRequest, (hostmap.FirstRaceLabel + wire.Label(i)).Body(), now)
+		}
 	}
 	return now.Add(raceTime)
 }
@@ -102,16 +111,17 @@ func raceReplied(t *hostmap.Tunnel, label wire.Label, now mono.Time) {
 	if i := int(label) - int(hostmap.FirstRaceLabel); t.Relayed() && i >= 0 && i < len(choiceOf(t).runners) {
 		c := choiceOf(t)
 		c.runners[i].took = min(c.runners[i].took, now.Sub(c.began))
+		c.runners[i].replies++
 	}
 }
 
-// beats reports whether a runner is worth a move from another: it is much quicker, or it alone can carry lanes and is not much slower.
+// beats reports whether a runner is worth a move from another. It must lose no more, and either it is much quicker, or it alone can carry lanes and is not much slower.
 func (a runner) beats(b runner) bool {
 	lead := max(leastLead, b.took/leadShare)
 	if a.entry.tunnel.LaneFrames() && !b.entry.tunnel.LaneFrames() {
 		lead = -lead
 	}
-	return a.took < min(b.took-lead, raceTime)
+	return a.took < min(b.took-lead, raceTime) && a.replies >= b.replies
 }
 
 // judgeRace moves the tunnel if one relay has won often enough, and returns when the next race is due.
@@ -140,8 +150,7 @@ func (r *Manager) judgeRace(t *hostmap.Tunnel, now mono.Time) mono.Time {
 	return hostmap.OnGrid(now.Add(raceGap))
 }
 
-// Stranded reports whether a tunnel's relay has stopped answering, and its peer has another.
-func (r *Manager) Stranded(t *hostmap.Tunnel) bool {
-	relayTunnel := r.TunnelOf(t.Path())
-	return relayTunnel != nil && r.mesh.Health(relayTunnel).Symptom == hostmap.Unreachable && len(r.mesh.RelaysOf(t.Peer.Addr)) > 1
+// HasSpare reports whether a tunnel is relayed, and its peer has another relay.
+func (r *Manager) HasSpare(t *hostmap.Tunnel) bool {
+	return t.Relayed() && len(r.mesh.RelaysOf(t.Peer.Addr)) > 1
 }

@@ -17,7 +17,7 @@ type Mesh interface {
 	Dialling(index wire.Index) (addr netip.Addr, ok bool)
 	// Ready is told each time that a relay says that a path through it leads to a host.
 	Ready(target netip.Addr, relayTunnel *hostmap.Tunnel, via plane.Path, now mono.Time)
-	// RelaysOf returns those that a host lists.
+	// RelaysOf returns those that a host can be reached by.
 	RelaysOf(addr netip.Addr) []netip.Addr
 	// HandleReply takes a message 2.
 	HandleReply(e plane.Event, now mono.Time)

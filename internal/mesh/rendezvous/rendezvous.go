@@ -35,6 +35,8 @@ type Mesh interface {
 	AdjacentPorts(t *hostmap.Tunnel) bool
 	// Signal sends a message to a Laneway peer, by several paths if one of them may be dead unnoticed.
 	Signal(t *hostmap.Tunnel, msg wire.LaneMessage, now mono.Time)
+	// SignalAnew sends one by a new session in this host's NAT.
+	SignalAnew(t *hostmap.Tunnel, msg wire.LaneMessage, now mono.Time)
 	// Called opens this host's NAT to a caller.
 	Called(peer netip.Addr, from netip.AddrPort, now mono.Time)
 	// CallAnswered takes what a host that is being dialled has said.
@@ -67,14 +69,14 @@ func New(env hostmap.Env, mesh Mesh) *Agent {
 
 // Call tells a host that this one cannot reach it.
 func (a *Agent) Call(peer netip.Addr, need wire.Need, now mono.Time) {
-	a.send(wire.Rendezvous{Step: wire.StepCall, Need: need, Peer: peer}, now)
+	a.send(a.sendToScanner, wire.Rendezvous{Step: wire.StepCall, Need: need, Peer: peer}, now)
 }
 
 // send goes by every lighthouse, as the peer need not have them all.
-func (a *Agent) send(msg wire.Rendezvous, now mono.Time) {
+func (a *Agent) send(by func(*hostmap.Tunnel, wire.Rendezvous, mono.Time), msg wire.Rendezvous, now mono.Time) {
 	for _, addr := range a.Self.Config.Lighthouse.Hosts {
 		if t := a.Table.Primary(addr); t != nil {
-			a.sendBy(t, msg, now)
+			by(t, msg, now)
 		}
 	}
 }
@@ -91,10 +93,12 @@ func (a *Agent) Refused(claimed, from netip.Addr, now mono.Time) {
 }
 
 // Handle takes a message that came on a tunnel.
-func (a *Agent) Handle(t *hostmap.Tunnel, msg *wire.Rendezvous, now mono.Time) {
+func (a *Agent) Handle(t *hostmap.Tunnel, msg *wire.Rendezvous, from netip.AddrPort, now mono.Time) {
 	lighthouse := &a.Self.Config.Lighthouse
 	isOurs := func(addr netip.Addr) bool { return slices.Contains(lighthouse.Hosts, addr) }
 	switch seen := msg.Seen.Addr(); {
+	case msg.Step == wire.StepShow:
+		noteShown(t, from, now)
 	case !seen.IsValid() && lighthouse.AmLighthouse:
 		a.forward(t, *msg, now)
 	case !slices.ContainsFunc(t.Cert.Addrs, isOurs) || !seen.IsGlobalUnicast() || !a.Self.Allows([]netip.Addr{msg.Peer}, seen):
@@ -112,6 +116,9 @@ func (a *Agent) forward(from *hostmap.Tunnel, msg wire.Rendezvous, now mono.Time
 		return
 	}
 	msg.Peer, msg.Seen, msg.Adjacent = from.Peer.Addr, from.Path().Addr, a.mesh.AdjacentPorts(from)
+	if newest, counts := countedTo(from, now); counts && !near(newest, msg.Seen, sameScan) {
+		msg.Seen, msg.Adjacent = newest, true
+	}
 	a.mesh.Signal(to, &msg, now)
 }
 
@@ -123,7 +130,11 @@ func (a *Agent) receive(lighthouse *hostmap.Tunnel, msg *wire.Rendezvous, now mo
 			return
 		}
 		a.mesh.Called(msg.Peer, msg.Seen, now)
-		a.sendBy(lighthouse, wire.Rendezvous{Step: wire.StepAnswer, Need: msg.Need, Peer: msg.Peer}, now)
+		answer := a.sendBy
+		if msg.NAT == wire.KeepsPorts {
+			answer = a.sendToScanner
+		}
+		answer(lighthouse, wire.Rendezvous{Step: wire.StepAnswer, Need: msg.Need, Peer: msg.Peer}, now)
 		a.scanFor(a.mesh.NAT(lighthouse), msg, now)
 	case wire.StepAnswer:
 		a.mesh.CallAnswered(msg, now)
@@ -132,6 +143,7 @@ func (a *Agent) receive(lighthouse *hostmap.Tunnel, msg *wire.Rendezvous, now mo
 		a.mesh.CallAnswered(msg, now)
 	case wire.StepScanned:
 		a.useScan(msg, now)
+	case wire.StepShow:
 	}
 }
 

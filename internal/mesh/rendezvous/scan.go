@@ -19,6 +19,10 @@ import (
 const (
 	// The near ports come first. If they are the ones, a few of the peer's will do.
 	nearPorts, fewPorts = 2 * wire.AdjacentPorts, 4
+	// A scan serves for any port within sameScan of its centre.
+	sameScan = wire.AdjacentPorts / 2
+	// A tunnel that has been silent for staleAfter does not show that a caller has got through.
+	staleAfter = 500 * time.Millisecond
 	// A wide scan has the peer send from its whole pool. It leaves room for reserved near scans.
 	allPorts, reserved = 128, 1
 	// A step of the scan is given stepTime and two round trips to bring a tunnel.
@@ -39,15 +43,15 @@ type scans struct {
 
 // scan is that of the ports around one address.
 type scan struct {
-	around netip.AddrPort
-	ports  int
-	last   mono.Time
+	around      netip.AddrPort
+	ports       int
+	began, last mono.Time
 	// invited is how many ports the peer was last asked to send from.
 	invited uint8
 }
 
 func (ss *scans) find(around netip.AddrPort) *scan {
-	if i := slices.IndexFunc(ss.list, func(s *scan) bool { return s.around == around }); i >= 0 {
+	if i := slices.IndexFunc(ss.list, func(s *scan) bool { return near(s.around, around, sameScan) }); i >= 0 {
 		return ss.list[i]
 	}
 	return nil
@@ -71,7 +75,7 @@ func (a *Agent) begin(around netip.AddrPort, now mono.Time) *scan {
 	if a.room(now) <= 0 || a.scans.find(around) != nil {
 		return nil
 	}
-	s := &scan{around: around}
+	s := &scan{around: around, began: now}
 	a.extend(s, min(nearPorts, a.room(now)), now)
 	a.scans.list = append(a.scans.list, s)
 	return s
@@ -100,7 +104,7 @@ func outward(centre uint16, i int) uint16 {
 // scanFor takes a call or its answer, and scans if that is this host's part.
 // A relayed pair is better off with its relay's lanes than on the one path that luck would find.
 func (a *Agent) scanFor(own wire.NAT, msg *wire.Rendezvous, now mono.Time) {
-	needed := msg.Need == wire.NeedTunnel && a.Table.Primary(msg.Peer) == nil
+	needed := msg.Need == wire.NeedTunnel && a.heardSince(msg.Peer, now.Add(-staleAfter)) == nil
 	if own != wire.KeepsPorts || msg.NAT != wire.ChangesPorts || !needed && (msg.Need != wire.NeedDirect || !msg.Adjacent) {
 		return
 	}
@@ -114,9 +118,17 @@ func (a *Agent) scanFor(own wire.NAT, msg *wire.Rendezvous, now mono.Time) {
 	}
 }
 
+// heardSince returns a peer's primary, if that has been made or heard since a time.
+func (a *Agent) heardSince(peer netip.Addr, since mono.Time) *hostmap.Tunnel {
+	if t := a.Table.Primary(peer); t != nil && max(t.Created, t.Activity().Heard) >= since {
+		return t
+	}
+	return nil
+}
+
 // widen scans as many more ports as the host may, in batches that a socket's buffer holds.
 func (a *Agent) widen(s *scan, peer netip.Addr, now mono.Time) {
-	if a.Table.Primary(peer) != nil || now < a.scans.pause.At {
+	if a.heardSince(peer, s.began) != nil || now < a.scans.pause.At {
 		return
 	}
 	if ports := min(nearPorts, a.room(now)-reserved*nearPorts); ports > 0 {
@@ -124,13 +136,13 @@ func (a *Agent) widen(s *scan, peer netip.Addr, now mono.Time) {
 		a.after(path.ReportInterval, now, func(now mono.Time) { a.widen(s, peer, now) })
 	} else if s.ports > nearPorts {
 		a.invite(s, peer, allPorts, now)
-		a.after(a.patience(), now, func(now mono.Time) { a.finish(peer, now) })
+		a.after(a.patience(), now, func(now mono.Time) { a.finish(s, peer, now) })
 	}
 }
 
 // finish has the peer show every path that the scan has opened, for the lanes. Its NAT holds their sessions already.
-func (a *Agent) finish(peer netip.Addr, now mono.Time) {
-	if t := a.Table.Primary(peer); t != nil {
+func (a *Agent) finish(s *scan, peer netip.Addr, now mono.Time) {
+	if t := a.heardSince(peer, s.began); t != nil {
 		a.scans.pause = path.Backoff{}
 		a.mesh.Signal(t, &wire.OpenPaths{Urgent: true, Pool: allPorts + 1}, now)
 	} else {
@@ -140,7 +152,7 @@ func (a *Agent) finish(peer netip.Addr, now mono.Time) {
 
 func (a *Agent) invite(s *scan, peer netip.Addr, ports uint8, now mono.Time) {
 	s.invited = ports
-	a.send(wire.Rendezvous{Step: wire.StepScanned, Peer: peer, Ports: ports}, now)
+	a.send(a.sendBy, wire.Rendezvous{Step: wire.StepScanned, Peer: peer, Ports: ports}, now)
 }
 
 // patience takes the peer to be no further away than there and back to the furthest lighthouse.
@@ -161,7 +173,7 @@ func (a *Agent) after(d time.Duration, now mono.Time, do func(mono.Time)) {
 // useScan sends what may now get in to a peer that has scanned this host's ports.
 func (a *Agent) useScan(msg *wire.Rendezvous, now mono.Time) {
 	switch t := a.Table.Primary(msg.Peer); {
-	case t == nil:
+	case t == nil || !t.Relayed() && a.heardSince(msg.Peer, now.Add(-staleAfter)) == nil:
 		if hostmap.AllowN(a.copies, 1+int(msg.Ports), now) {
 			a.mesh.DialFromPool(msg.Peer, msg.Seen, int(msg.Ports), now)
 		}
