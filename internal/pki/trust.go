@@ -54,14 +54,21 @@ func NewPool(cas []cert.Certificate, blocklist []string, now time.Time) (*cert.C
 	return pool, nil
 }
 
-// block takes an entry of twice the usual length as two. It is either a post-quantum certificate's, which no peer
-// of ours has, or two entries that have lost the line break between them.
 func block(pool *cert.CAPool, blocklist []string) {
 	for _, entry := range blocklist {
-		for fingerprint := range slices.Chunk([]byte(entry), hex.EncodedLen(sha256.Size)) {
-			pool.BlocklistFingerprint(string(fingerprint))
+		for _, fingerprint := range FingerprintsIn(entry) {
+			pool.BlocklistFingerprint(fingerprint)
 		}
 	}
+}
+
+// FingerprintsIn takes a blocklist's entry of twice the usual length as two. It is either a post-quantum certificate's,
+// which no peer of ours has, or two entries that have lost the line break between them.
+func FingerprintsIn(entry string) (fingerprints []string) {
+	for fingerprint := range slices.Chunk([]byte(entry), hex.EncodedLen(sha256.Size)) {
+		fingerprints = append(fingerprints, string(fingerprint))
+	}
+	return fingerprints
 }
 
 // Blocking returns this identity with more on its blocklist. It passes over the fingerprint of a CA, which New refuses.

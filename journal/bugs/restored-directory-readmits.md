@@ -38,4 +38,5 @@ The scripts and their tests have since given way to [the fleet commands](../flee
 
 `init` in a disk's snapshot still gave an address twice, as it only read a database that had gone back too. It now waits until the authority has caught up with the lighthouses,
 passes over the addresses that they hand back, and [records its hosts](init-and-join-share-a-name.md) before it writes their files. `TestInitInASnapshotGivesNoAddressTwice` shows it.
+A tester, a model, found the other side of that (`t3-init-is-stuck-after-restore`): after a restore, `init` picked the same taken address for ever.
 A network with no authority has no second copy to ask, so there the limit stays.

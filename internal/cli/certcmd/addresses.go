@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
 )
@@ -22,6 +23,7 @@ type addressBook struct {
 	hosts   []member
 
 	// The rest is what the fleet's database has, and the directory may lack.
+	rules    policy.Rules
 	fleet    map[string]*store.Host
 	taken    map[netip.Addr]bool
 	reserved map[string]netip.Addr // by a run that failed
@@ -94,6 +96,11 @@ func (b *addressBook) addFleet(ctx context.Context, fleet *admin.Admin, names []
 			return err
 		}
 	}
+	rules, err := store.Read(ctx, fleet.Store, (*store.Tx).Rules)
+	if err != nil {
+		return err
+	}
+	b.rules = *rules
 	hosts, err := fleet.Hosts(ctx)
 	b.fleet, b.taken, b.reserved = hosts, map[netip.Addr]bool{}, map[string]netip.Addr{}
 	for _, h := range hosts {

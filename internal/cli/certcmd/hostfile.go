@@ -32,7 +32,7 @@ type hostFile struct {
 	Stripe        bool
 	// Version1 is set if the certificate has the format that old releases of Nebula can run with.
 	Version1 bool
-	// Shared is what the fleet of a host that joins says, or empty.
+	// Shared is what the fleet of a host that joins says. Any other host takes only the cipher.
 	Shared policy.Rules
 }
 

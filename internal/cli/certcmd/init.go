@@ -19,6 +19,7 @@ import (
 	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
 	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/policy"
 	"laneway/internal/logging"
 	"laneway/internal/pki"
 )
@@ -46,6 +47,7 @@ its second, and so on. NAME=ADDRESS makes any new host one.
 
 Run it again in the same directory, with the same --lighthouse, to add hosts. It knows the hosts from
 their .crt files, and leaves those as they are, so a script can run it twice.
+In a fleet's directory, new hosts also get the fleet's lighthouses and cipher, and 'laneway fleet serve' must be running.
 
 Hosts answer ping and nothing else, unless you pass --allow.`,
 		Example: `  laneway init --lighthouse 192.0.2.1 alpha beta
@@ -124,7 +126,7 @@ func (o *initOptions) addHosts(cmd *cobra.Command, fleet *admin.Admin, names []s
 	for _, h := range hosts {
 		file := hostFile{
 			Name: h.name, Network: h.network, CA: string(out.pem(ca.Cert)), Lighthouses: lighthouses, Inbound: inbound,
-			Version1: ca.Cert.Version() == cert.Version1, Stripe: o.stripe,
+			Version1: ca.Cert.Version() == cert.Version1, Stripe: o.stripe, Shared: policy.Rules{Cipher: book.rules.Cipher},
 		}
 		path, outcome := o.path(h.name+".yml"), ""
 		if h.cert != nil {

@@ -44,7 +44,7 @@ func parseLighthouse(text string) (lighthouse, error) {
 	return l, nil
 }
 
-// lighthouses finds the overlay address of each --lighthouse among the hosts of the book, old and new.
+// lighthouses finds the overlay address of each --lighthouse among the hosts of the book, old and new. A fleet's other lighthouses follow.
 func (o *initOptions) lighthouses(book *addressBook) ([]lighthouse, error) {
 	var all []lighthouse
 	position := book.network.Addr()
@@ -57,21 +57,50 @@ func (o *initOptions) lighthouses(book *addressBook) ([]lighthouse, error) {
 			return nil, fmt.Errorf("--lighthouse %s lies in the overlay %s: give its real address, or choose another --network", underlay.Addr(), book.network)
 		}
 		position = position.Next()
-		i := slices.IndexFunc(book.hosts, func(h member) bool { return h.name == l.name || l.name == "" && h.network.Addr() == position })
-		if i < 0 {
-			return nil, fmt.Errorf("--lighthouse %s: no host is there to be it: name one host for each lighthouse, or write it as NAME=ADDRESS", text)
+		if l.Overlay = book.sharedLighthouse(l); !l.Overlay.IsValid() {
+			if l.Overlay, err = o.ownLighthouse(book, text, l.name, position); err != nil {
+				return nil, err
+			}
 		}
-		host := book.hosts[i]
-		if f, err := config.Load(o.path(host.name + ".yml")); err == nil && !f.Config.Lighthouse.AmLighthouse {
-			return nil, fmt.Errorf("--lighthouse %s would be %s, which is no lighthouse: add a new host, and write it as NAME=ADDRESS", text, host.name)
-		}
-		l.Overlay = host.network.Addr()
 		if slices.ContainsFunc(all, func(other lighthouse) bool { return other.Overlay == l.Overlay || other.Underlay == l.Underlay }) {
 			return nil, fmt.Errorf("--lighthouse %s: that host or address is given twice", text)
 		}
 		all = append(all, l)
 	}
+	for _, shared := range book.rules.Lighthouses {
+		if !slices.ContainsFunc(all, func(l lighthouse) bool { return l.Overlay == shared.Addr }) {
+			all = append(all, lighthouse{Underlay: shared.Remotes[0], Overlay: shared.Addr})
+		}
+	}
 	return all, nil
+}
+
+// sharedLighthouse returns the address of the lighthouse in the fleet's rules that has l's name or else its real address, or the zero Addr.
+func (b *addressBook) sharedLighthouse(l lighthouse) netip.Addr {
+	for _, h := range b.fleet {
+		if m := h.Machine(); m.Name == l.name && !h.ShutOut() && b.rules.IsLighthouse(m.Addr) {
+			return m.Addr
+		}
+	}
+	for _, shared := range b.rules.Lighthouses {
+		if l.name == "" && slices.Contains(shared.Remotes, l.Underlay) {
+			return shared.Addr
+		}
+	}
+	return netip.Addr{}
+}
+
+// ownLighthouse returns the address of the directory's host that has a name, or with none, a position.
+func (o *initOptions) ownLighthouse(book *addressBook, flag, name string, position netip.Addr) (netip.Addr, error) {
+	i := slices.IndexFunc(book.hosts, func(h member) bool { return h.name == name || name == "" && h.network.Addr() == position })
+	if i < 0 {
+		return netip.Addr{}, fmt.Errorf("--lighthouse %s: no host is there to be it: name one host for each lighthouse, or write it as NAME=ADDRESS", flag)
+	}
+	host := book.hosts[i]
+	if f, err := config.Load(o.path(host.name + ".yml")); err == nil && !f.Config.Lighthouse.AmLighthouse {
+		return netip.Addr{}, fmt.Errorf("--lighthouse %s would be %s, which is no lighthouse: add a new host, and write it as NAME=ADDRESS", flag, host.name)
+	}
+	return host.network.Addr(), nil
 }
 
 // lighthousesFile tells a fleet where the lighthouses are, which their own configurations do not say.

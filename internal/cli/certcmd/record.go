@@ -111,10 +111,12 @@ func readBlocklist(cmd *cobra.Command, path string) (blocklist, error) {
 	if err != nil {
 		return nil, err
 	}
-	fingerprints, err := config.ParseBlocklist(path, text)
+	entries, err := config.ParseBlocklist(path, text)
 	list := blocklist{}
-	for _, f := range fingerprints {
-		list[f] = true
+	for _, entry := range entries {
+		for _, f := range append(pki.FingerprintsIn(entry), entry) {
+			list[f] = true
+		}
 	}
 	return list, err
 }

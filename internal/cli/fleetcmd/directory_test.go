@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
+	"laneway/internal/pki"
 )
 
 func TestRevocationReadsAllOfALongAndUntidyDirectory(t *testing.T) {
@@ -53,5 +54,51 @@ func TestNearTheEndOfTheCAACertificateIsRenewedOnceMore(t *testing.T) {
 	held.Certificate = last.Certificate
 	if again, err := a.Sync(t.Context(), held); err != nil || again.Certificate != "" {
 		t.Errorf("it is renewed again, to no gain: %v", err)
+	}
+}
+
+func TestAListedCertificateRevokesEveryOtherOfItsHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	first := r.add("desk", "--groups", "admin").cert()
+	r.run("groups", "desk", "admin,gpu")
+	if r.put("blocklist.yml", pki.Fingerprint(certIn(t, r.run("export", "desk")))); !r.policy().Blocks(first) {
+		t.Error("the certificate that it joined with is still good")
+	}
+}
+
+func TestTwoEntriesOnOneLineAreBothObeyed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.init("a", "b")
+	list := write(t, r.file("blocklist.yml"), pki.Fingerprint(certIn(t, read(t, r.file("a.crt"))))+pki.Fingerprint(certIn(t, read(t, r.file("b.crt")))))
+	out, err := r.tryCert("renew", "--duration", "1h", "--blocklist", list, r.file("a.crt"), r.file("b.crt"))
+	check(t, err)
+	wantText(t, out, "a is on the blocklist", "b is on the blocklist")
+	wantText(t, r.serve().run("status"), "^a .* revoked", "^b .* revoked")
+}
+
+func TestListingASupersededCertificateRevokesNoPromotedHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	a := r.applicant(r.token())
+	old := r.signOffRecord(a, asDesk()...)
+	write(t, r.file("replaced.pem"), old)
+	write(t, r.file("blocklist.yml"), pki.Fingerprint(certIn(t, old)))
+	r.put("desk.crt", r.signOffRecord(a, asDesk("--groups", "gpu")...))
+	renewed := r.put("desk.crt", r.signOffRecord(a, asDesk("--groups", "gpu", "--duration", "100h")...))
+	wantGroups(t, a.mustAdopt(t, renewed), "gpu")
+}
+
+func TestStatusTellsOfAHostThatAnEarlierEntryHasRevoked(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.init("a")
+	write(t, r.file("blocklist.yml"), pki.Fingerprint(certIn(t, read(t, r.file("a.crt")))))
+	_, err := r.tryCert("renew", "--duration", "1h", r.file("a.crt"))
+	check(t, err)
+	wantText(t, r.serve().run("status"), "^a: It is taken for revoked")
+	if r.run("revoke", "a"); len(r.row("a").Problems) > 0 {
+		t.Errorf("it still has %v", r.row("a").Problems)
 	}
 }

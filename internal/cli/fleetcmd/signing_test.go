@@ -1,11 +1,14 @@
 package fleetcmd
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"laneway/internal/config"
 )
 
 func (r *rig) tryInit(names ...string) (string, error) {
@@ -127,5 +130,20 @@ func TestInitCanBeRepeatedAfterItHasFailedToWrite(t *testing.T) {
 	r.init("other", "files")
 	if hosts := r.status().Hosts; len(hosts) != 3 || certIn(t, r.run("export", "files")).String() != certIn(t, read(t, r.file("files.crt"))).String() {
 		t.Errorf("the hosts are %+v", hosts)
+	}
+}
+
+func TestInitTakesLighthousesAndCipherFromTheRules(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.add("south")
+	r.run("policy", "--force", r.rules("lighthouses:\n", "cipher: chachapoly\nlighthouses:\n  south: [\"192.0.2.2:4242\"]\n"))
+	for name, more := range map[string][]string{"a": nil, "b": {"--lighthouse", "192.0.2.2"}, "c": {"--lighthouse", "south=south.example.org"}} {
+		r.init(append(more, name)...)
+		f, err := config.Load(r.file(name + ".yml"))
+		check(t, err)
+		if cfg := f.Config; fmt.Sprint(cfg.Lighthouse.Hosts) != "[10.42.0.1 10.42.255.254]" || cfg.Cipher == config.CipherAES {
+			t.Errorf("with %q it has the lighthouses %v, and %s", more, cfg.Lighthouse.Hosts, cfg.Cipher)
+		}
 	}
 }

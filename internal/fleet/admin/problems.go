@@ -101,6 +101,16 @@ func (c *census) deniedGroup(h *store.Host) (found problems) {
 	return found
 }
 
+// inferredRevocation tells of a host that is revoked though nobody has named it, or the certificate that it has.
+func inferredRevocation(h *store.Host) (found problems) {
+	listed := slices.DeleteFunc(slices.Clone(h.Issued), func(i store.Issued) bool { return !i.Listed })
+	if h.Expelled.IsZero() && len(listed) > 0 && !slices.ContainsFunc(listed, func(i store.Issued) bool { return i.Fingerprint == h.Current.Fingerprint }) {
+		found.add("revoked", warning, "confirm that with 'laneway fleet revoke', or sign it a new key with 'laneway cert sign'",
+			"It is taken for revoked, since blocklist.yml has another certificate of its key that grants no more.")
+	}
+	return found
+}
+
 func severityOf(left time.Duration) string {
 	if left < 0 {
 		return failure

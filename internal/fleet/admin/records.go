@@ -104,7 +104,7 @@ func (r Records) revokeListed(tx *store.Tx) error {
 }
 
 // addTo brings a host's row up to date. An entry of the blocklist is judged once, when it is first read: it revokes
-// the host, unless that has a certificate which grants less, as after a demotion.
+// the host, unless that has been given other rights since.
 func (r Records) addTo(h *store.Host, k keyRecords, trust *store.Trust, now time.Time) error {
 	known, list := h.Certificate != "", &policy.Policy{Blocklist: r.Blocklist}
 	var judged, unjudged []cert.Certificate
@@ -124,8 +124,9 @@ func (r Records) addTo(h *store.Host, k keyRecords, trust *store.Trust, now time
 		return err != nil || ca.State == store.CARetired
 	}
 	for _, certs := range k.inUse {
+		held, _ := h.Certs() // none for a new host
 		switch {
-		case undoes(certs, judged):
+		case k.undoes(certs, judged) && (h.ShutOut() || !pki.Covers(held[len(held)-1], certs[len(certs)-1])):
 			for _, c := range certs {
 				if h.Record(c) {
 					h.Find(c).Blocked = true
@@ -142,7 +143,7 @@ func (r Records) addTo(h *store.Host, k keyRecords, trust *store.Trust, now time
 	}
 	h.Infer(slices.DeleteFunc(k.all, untrusted), now)
 	held, err := h.Certs()
-	if slices.ContainsFunc(held, list.Blocks) || slices.ContainsFunc(held, r.Pruned) || undoes(held, unjudged) {
+	if slices.ContainsFunc(held, list.Blocks) || slices.ContainsFunc(held, r.Pruned) || k.undoes(held, unjudged) {
 		h.Revoked = h.Revoked || !r.Partial
 		for _, c := range held {
 			h.Find(c).Blocked = true
@@ -152,8 +153,13 @@ func (r Records) addTo(h *store.Host, k keyRecords, trust *store.Trust, now time
 }
 
 // undoes reports whether one of certs grants all that one of the listed certificates did.
-func undoes(certs, listed []cert.Certificate) bool {
-	return slices.ContainsFunc(certs, func(c cert.Certificate) bool {
-		return slices.ContainsFunc(listed, func(l cert.Certificate) bool { return pki.Covers(c, l) })
+// An entry does not count if the host's file has one that grants more, as it then ends only what a promotion has superseded.
+func (k keyRecords) undoes(certs, listed []cert.Certificate) bool {
+	return slices.ContainsFunc(listed, func(l cert.Certificate) bool {
+		covers := func(c cert.Certificate) bool { return pki.Covers(c, l) }
+		promotes := func(c cert.Certificate) bool {
+			return covers(c) && !pki.Covers(l, c) && !c.NotBefore().Before(l.NotBefore())
+		}
+		return slices.ContainsFunc(certs, covers) && !slices.ContainsFunc(slices.Concat(k.inUse...), promotes)
 	})
 }

@@ -148,6 +148,8 @@ func (c *census) describe(h *store.Host) HostStatus {
 	if !h.ShutOut() {
 		s.Problems = append(s.Problems, c.hostProblems(s, h.Membership)...)
 		s.Problems = append(s.Problems, c.deniedGroup(h)...)
+	} else {
+		s.Problems = append(s.Problems, inferredRevocation(h)...)
 	}
 	if s.Online {
 		s.Problems = append(s.Problems, r.Problems...)

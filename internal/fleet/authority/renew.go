@@ -11,9 +11,11 @@ import (
 	"laneway/internal/fleet/keyring"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
+	"laneway/internal/pki"
 )
 
 // renewalIsDue is true from about half of either certificate's life. The jitter of a tenth parts the hosts that joined together.
+// It is also true of one that a fast clock has dated in the future.
 func renewalIsDue(h *store.Host, e *edition, now time.Time) bool {
 	if h.Membership == nil || h.ShutOut() {
 		return false
@@ -23,7 +25,7 @@ func renewalIsDue(h *store.Host, e *edition, now time.Time) bool {
 	certs, err := h.Certs() // and the renewal then reports the error
 	return err != nil || slices.ContainsFunc(certs, func(c cert.Certificate) bool {
 		left := c.NotAfter().Sub(now) - protocol.PollTime // by the host's next request
-		return c.Issuer() != e.caFingerprint || slices.ContainsFunc(c.Groups(), h.Denies) ||
+		return c.Issuer() != e.caFingerprint || c.NotBefore().After(now.Add(pki.ClockSlack)) || slices.ContainsFunc(c.Groups(), h.Denies) ||
 			left < lifetime/20*9+jitter && !keyring.EndsWith(c.NotAfter(), e.ca)
 	})
 }

@@ -28,7 +28,7 @@ func (k *Keyring) Issue(trust *store.Trust, h *store.Host, subjects []cert.TBSCe
 			}
 		}
 	}
-	h.Issued = slices.DeleteFunc(h.Issued, func(i store.Issued) bool { return now.After(i.Lapses()) && !i.Listed })
+	h.Prune(now)
 	h.Assign(certs, now, store.Chosen)
 	return nil
 }

@@ -49,6 +49,22 @@ func (h *Host) Blocks(c cert.Certificate) bool {
 	return h.blocks(describe(c))
 }
 
+// recentIssued is three renewals of both versions, and so more than can be valid at once.
+const recentIssued = 6
+
+// Prune forgets certificates that have lapsed. It keeps the latest few, blocked and not, since the clock may be fast.
+func (h *Host) Prune(now time.Time) {
+	var kept []Issued
+	later := map[bool]int{} // by whether they are blocked
+	for _, i := range slices.Backward(h.Issued) {
+		if later[i.Blocked]++; later[i.Blocked] <= recentIssued || i.Listed || !now.After(i.Lapses()) {
+			kept = append(kept, i)
+		}
+	}
+	slices.Reverse(kept)
+	h.Issued = kept
+}
+
 // Learn takes one or two certificates that another tool has signed, and that a host or its file has in use.
 // They are all recorded, and may replace earlier ones, but they never widen the rights of a managed host.
 func (h *Host) Learn(certs []cert.Certificate, now time.Time) {
