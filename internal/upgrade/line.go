@@ -1,8 +1,10 @@
 package upgrade
 
 import (
+	"errors"
 	"net"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -43,9 +45,15 @@ func (l *line) Write(b []byte) (int, error) {
 	return sent + n, err
 }
 
+// Read takes what has come even after the deadline, which may have passed while this process was paused.
 func (l *line) Read(b []byte) (int, error) {
 	control := make([]byte, unix.CmsgSpace(4*maxRights))
 	n, size, _, _, err := l.ReadMsgUnix(b, control)
+	if errors.Is(err, os.ErrDeadlineExceeded) && l.hasUnread() {
+		_ = l.SetReadDeadline(time.Time{}) // it is open
+		n, size, _, _, err = l.ReadMsgUnix(b, control)
+		_ = l.SetReadDeadline(time.Now())
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -55,4 +63,11 @@ func (l *line) Read(b []byte) (int, error) {
 		l.incoming = append(l.incoming, fds...)
 	}
 	return n, nil
+}
+
+func (l *line) hasUnread() bool {
+	queued := 0
+	raw, _ := l.SyscallConn() // it is open
+	_ = raw.Control(func(fd uintptr) { queued, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	return queued > 0
 }
