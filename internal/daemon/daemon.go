@@ -74,7 +74,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	if edge.device != nil {
 		queueOf = edge.device.QueueOf
 		sockets.Link = edge.device.Index()
-		p.firewall.UseSockets(sockets.Accepted, &edge.history.Served)
+		p.firewall.UseSockets(sockets.Accepted, &edge.history.Served, mono.Now())
 	}
 	p.output = pump.NewOutput(edge.device, edge.ports, log.Logger, func() { p.plane.CountRefusedWrite() })
 	p.plane = plane.New(plane.Config{

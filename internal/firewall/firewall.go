@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/slackhq/nebula/cert"
+	"golang.org/x/time/rate"
 
 	"laneway/internal/bound"
 	"laneway/internal/config"
@@ -49,13 +50,15 @@ func (v Verdict) String() string {
 
 // Firewall filters the packets of all tunnels. It is safe for concurrent use.
 type Firewall struct {
-	policy   atomic.Pointer[policy]
-	flows    conntrack
-	refusals refusals
-	departed departed
-	reloadMu sync.Mutex
-	sockets  Sockets
-	served   *Served
+	policy    atomic.Pointer[policy]
+	flows     conntrack
+	refusals  refusals
+	departed  departed
+	reloadMu  sync.Mutex
+	sockets   Sockets
+	served    *Served
+	started   mono.Time
+	questions *rate.Limiter
 }
 
 // New returns the firewall of the host that holds the certificate own, and trusts cas.
@@ -135,6 +138,8 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 		s = state{grant: grant, opener: dir, guessed: info.LaterFragment || info.Proto == packet.TCP && !opens(info)}
 	case reply && p.allows(dir.opposite(), &c, peer):
 		s = state{grant: grant, opener: dir.opposite(), answered: true, guessed: info.LaterFragment}
+	case !known && dir == Inbound && f.isEarlierCall(info, &c, peer, p, now):
+		s = state{grant: grant, opener: Outbound, answered: true, guessed: true}
 	default:
 		pass = false
 		if known {

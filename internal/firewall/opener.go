@@ -3,9 +3,13 @@ package firewall
 import (
 	"net/netip"
 	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"laneway/internal/bound"
 	"laneway/internal/config"
+	"laneway/internal/mono"
 	"laneway/internal/packet"
 )
 
@@ -27,7 +31,37 @@ func serviceOf(c *conn, peer *Peer) Service {
 }
 
 // UseSockets gives the firewall the ways to tell who opened a connection that is first seen midway. It must be called before Check, which adds to served.
-func (f *Firewall) UseSockets(sockets Sockets, served *Served) { f.sockets, f.served = sockets, served }
+func (f *Firewall) UseSockets(sockets Sockets, served *Served, now mono.Time) {
+	f.sockets, f.served, f.started, f.questions = sockets, served, now, rate.NewLimiter(questionRate, questionBurst)
+}
+
+// These bound the questions that peers' packets put to the kernel, at about 50 µs each.
+const questionRate, questionBurst = 200, 4096
+
+// isEarlierCall reports whether an inbound packet of no known flow is on a connection that this host opened before it
+// had this firewall. One that only downloads never speaks first. After a TCP timeout its entry would have gone anyway.
+func (f *Firewall) isEarlierCall(info *packet.Info, c *conn, peer *Peer, p *policy, now mono.Time) bool {
+	if f.sockets == nil || now.Sub(f.started) >= p.timeouts.TCPTimeout || !c.isConnection() || opens(info) ||
+		!p.allows(Outbound, c, peer) || !f.questions.AllowN(time.Unix(0, int64(now)), 1) {
+		return false
+	}
+	accepted, found := f.ask(c, f.hasServed(c, peer))
+	return found && !accepted
+}
+
+func (f *Firewall) hasServed(c *conn, peer *Peer) (served bool) {
+	if f.served != nil {
+		_, served = f.served.Get(serviceOf(c, peer))
+	}
+	return served
+}
+
+func (f *Firewall) ask(c *conn, served bool) (accepted, found bool) {
+	if f.sockets == nil {
+		return false, false
+	}
+	return f.sockets(netip.AddrPortFrom(c.local, c.localPort), netip.AddrPortFrom(c.remote, c.remotePort), served)
+}
 
 func (c *conn) isConnection() bool { return c.proto == config.ProtoTCP && !c.fragment }
 
@@ -39,20 +73,15 @@ func (f *Firewall) peerOpened(s state, live bool, dir Direction, info *packet.In
 	if !weSpeakFirst && !rejudged || !c.isConnection() || !p.allows(Outbound, c, peer) {
 		return false
 	}
-	served := false
-	if f.served != nil {
-		_, served = f.served.Get(serviceOf(c, peer))
-	}
+	served := f.hasServed(c, peer)
 	admitted, hadRule := p.allows(Inbound, c, peer), served || rejudged && (s.contested || s.opener == Inbound)
 	// While the peer has a rule it matters only at first sight, as the listener may close.
 	// Our replies may rightly leave by a gateway that never had one.
 	if admitted && rejudged || !admitted && !hadRule && !slices.Contains(peer.addrs, c.remote) {
 		return false
 	}
-	if f.sockets != nil {
-		if accepted, found := f.sockets(netip.AddrPortFrom(c.local, c.localPort), netip.AddrPortFrom(c.remote, c.remotePort), served); found {
-			return accepted
-		}
+	if accepted, found := f.ask(c, served); found {
+		return accepted
 	}
 	// The kernel does not know. A peer that has called this server before has done so again, and one whose new certificate has lost the rule loses it.
 	return served || rejudged && s.contested && !s.grant.isFor(peer, p)

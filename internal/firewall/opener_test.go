@@ -251,7 +251,7 @@ func TestAGatewayCarriesNoFlowThatItsNewCertificateIsRefused(t *testing.T) {
 }
 
 func (r *rig) useSockets(ask func(local, remote netip.AddrPort) (accepted, found bool)) {
-	r.UseSockets(func(local, remote netip.AddrPort, _ bool) (bool, bool) { return ask(local, remote) }, new(Served))
+	r.UseSockets(func(local, remote netip.AddrPort, _ bool) (bool, bool) { return ask(local, remote) }, new(Served), r.now)
 }
 
 // With no conntrack the kernel knows nothing of a forwarded connection, and takes a closed listener's for a call.
@@ -264,7 +264,7 @@ func TestADemotedPeerLosesAConnectionThatWasIdleMeanwhile(t *testing.T) {
 			served := new(Served)
 			start := func() *rig {
 				r := newRig(t, gatewayHost, rules)
-				r.UseSockets(func(_, _ netip.AddrPort, listened bool) (bool, bool) { return hasSocket && listened, hasSocket }, served)
+				r.UseSockets(func(_, _ netip.AddrPort, listened bool) (bool, bool) { return hasSocket && listened, hasSocket }, served, r.now)
 				return r
 			}
 			in, out := client+":999 "+server+":22", server+":22 "+client+":999"
@@ -279,5 +279,40 @@ func TestADemotedPeerLosesAConnectionThatWasIdleMeanwhile(t *testing.T) {
 			r.expect(Allow, Outbound, demoted, "tcp "+server+":800 "+client+":2049")
 			r.expect(Allow, Inbound, demoted, "tcp "+client+":2049 "+server+":800")
 		}
+	}
+}
+
+func TestADownloadOutlastsARestart(t *testing.T) {
+	const in = "10.0.0.2:80 10.0.0.1:999"
+	for name, c := range map[string]struct {
+		rules, packet   string
+		after           time.Duration
+		accepted, found bool
+		want            Verdict
+	}{
+		"our call":              {outboundOnly, "tcp ", 0, false, true, Allow},
+		"the peer's call":       {outboundOnly, "tcp ", 0, true, true, NoRule},
+		"no connection":         {outboundOnly, "tcp ", 0, false, false, NoRule},
+		"a new connection":      {outboundOnly, "syn ", 0, false, true, NoRule},
+		"no outbound rule":      {"outbound: []", "tcp ", 0, false, true, NoRule},
+		"after the TCP timeout": {outboundOnly, "tcp ", time.Hour, false, true, NoRule},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, plainHost, c.rules)
+			r.useSockets(func(_, _ netip.AddrPort) (bool, bool) { return c.accepted, c.found })
+			r.now = r.now.Add(c.after)
+			r.expect(c.want, Inbound, web, c.packet+in)
+		})
+	}
+}
+
+func TestAFloodOfStraySegmentsPutsFewQuestionsToTheKernel(t *testing.T) {
+	r, asked := newRig(t, plainHost, outboundOnly), 0
+	r.useSockets(func(_, _ netip.AddrPort) (bool, bool) { asked++; return false, false })
+	for range 2 * questionBurst {
+		r.expect(NoRule, Inbound, web, "tcp 10.0.0.2:80 10.0.0.1:999")
+	}
+	if asked != questionBurst {
+		t.Errorf("the kernel was asked %d times", asked)
 	}
 }
