@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"laneway/internal/nebulaapi"
 	"laneway/internal/pki"
 	"laneway/internal/route"
+	"laneway/internal/tun"
 )
 
 // inForce is the configuration that the host runs with. A reload makes a new one.
@@ -219,9 +221,22 @@ func (s *settings) noteTurnedDown(errs []error) (warnings []string) {
 		}
 	}
 	noted := *s.current.Load()
-	noted.turnedDown = warnings
+	noted.turnedDown = lasting(errs)
 	s.current.Store(&noted)
 	return warnings
+}
+
+// lasting leaves out the routes, of which keepDevice tells the status until they are back.
+func lasting(errs []error) (texts []string) {
+	for _, err := range errs {
+		_, hasRoute := errors.AsType[tun.RouteError](err)
+		if joined, ok := err.(interface{ Unwrap() []error }); ok && hasRoute {
+			texts = append(texts, lasting(joined.Unwrap())...)
+		} else if err != nil && !hasRoute {
+			texts = append(texts, err.Error())
+		}
+	}
+	return texts
 }
 
 // restartServices brings the watchers and listeners into line with the current configuration.

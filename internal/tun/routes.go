@@ -14,6 +14,12 @@ import (
 	"laneway/internal/packet"
 )
 
+// RouteError is for a route that the kernel has refused. KeepUp tries it again, and reports it for as long as it is missing.
+type RouteError struct{ Err error }
+
+func (e RouteError) Error() string { return e.Err.Error() }
+func (e RouteError) Unwrap() error { return e.Err }
+
 const (
 	// The metrics that the kernel gives an IPv6 address's own network, and an
 	// IPv6 route that names none.
@@ -97,7 +103,7 @@ func (d *Device) setRoutes(opts Options) error {
 			install = d.netlink.RouteAdd
 		}
 		if err := install(entry); err != nil && !errors.Is(err, unix.EEXIST) {
-			errs = append(errs, fmt.Errorf("install route %s: %w", r.prefix, err))
+			errs = append(errs, RouteError{fmt.Errorf("install route %s: %w", r.prefix, err)})
 		}
 	}
 	wanted := byID(d.routes, route.id)
