@@ -32,8 +32,8 @@ A Nebula never answers gossip, nor does a Laneway that has not joined. Their sil
 
 Answers that come together count once, since a paused lighthouse gives them all as it wakes.
 
-If no lighthouse has joined, only the authority could confirm. A host that has reached them all goes on unconfirmed, and says so. That is the one case in which the default still admits by an old policy with nobody's word.
-Staying shut would make the authority a single point of failure for each network that is halfway through its migration. Joining one lighthouse closes it.
+If no lighthouse has joined, only the authority can confirm. At first we let a host that had reached them all go on unconfirmed, lest every start depend on the authority.
+But that is the old unsafe default under another condition, and the manual has lighthouses join first. Such a host now waits. A network that keeps only Nebula lighthouses can set the key.
 
 ## The way out
 

@@ -44,7 +44,7 @@ func fleetPolicy(f *api.Fleet) api.Finding {
 	case f.UpdateError != "":
 		return c.is(api.Failure, "check this host's clock and version, and install a certificate with other addresses by hand, as pki.cert", "This host refuses what the fleet has sent, and has policy %d: %s.", f.Serial, oneLine(f.UpdateError))
 	case f.Freshness == api.Unconfirmed && f.LighthousesOnly:
-		until := "it has fetched the newer one that another host has"
+		until := "it gets the newest from the authority, or from a lighthouse that has joined"
 		if len(f.WaitsFor) > 0 {
 			until = fmt.Sprintf("it hears from the authority, from a confirmed lighthouse, or from each of the lighthouses %v", f.WaitsFor)
 		}

@@ -127,8 +127,7 @@ func (n *Node) updateFreshness(now time.Time) {
 		next = Starting
 	case comparedAll && (n.role.IsLighthouse || slices.ContainsFunc(n.role.Required, n.hasAnswered)):
 		next = Confirmed
-	// Where no lighthouse follows the fleet, a longer wait would make every start depend on the authority.
-	case comparedAll, n.role.AdmitUnconfirmed, told(claimWaived):
+	case n.role.AdmitUnconfirmed, told(claimWaived):
 		next = Unconfirmed
 	}
 	n.freshness = max(n.freshness, next)

@@ -82,18 +82,18 @@ func TestTheOnlyLighthouseGivesTheAuthorityTimeAndThenConfirms(t *testing.T) {
 	}
 }
 
-func TestALighthouseThatFollowsNoFleetIsNotWaitedFor(t *testing.T) {
+func TestALighthouseThatFollowsNoFleetIsNotWaitedForAndConfirmsNobody(t *testing.T) {
 	p, n := policytest.New().Policy(1, 0), newNetwork(1)
 	n.add(p, Confirmed)
 	n.alter = silence(0)
 	n.add(p, Starting, addr(0)).role.IsLighthouse = true
-	n.add(p, Starting, addr(0))
+	n.add(p, Starting, addr(0))          // which has no other
 	n.add(p, Starting, addr(0), addr(1)) // which does not reach the one that has joined
 	for i := range 3 {
 		n.meet(0, i+1)
 	}
 	n.run(MaxHold + step)
-	for i, want := range []Freshness{Confirmed, Unconfirmed, Waiting} {
+	for i, want := range []Freshness{Confirmed, Waiting, Waiting} {
 		if got := n.nodes[i+1].Freshness(); got != want {
 			t.Errorf("host %d has freshness %d, want %d", i+1, got, want)
 		}
@@ -103,6 +103,7 @@ func TestALighthouseThatFollowsNoFleetIsNotWaitedFor(t *testing.T) {
 func TestAPausedLighthouseDoesNotPassForOneThatFollowsNoFleet(t *testing.T) {
 	n := newNetwork(1)
 	host := n.add(policytest.New().Policy(1, 0), Waiting, addr(1))
+	host.role.IsLighthouse = true
 	for range 2 * outsiderPings {
 		host.Pinged(addr(1), n.now)
 	}
