@@ -111,7 +111,7 @@ func (f *follower) enforce(ctx context.Context, state *agent.State) error {
 	material.Blocklist = nil // which pki.New might refuse, and Blocking cannot
 	cfg, material := member.apply(&own, material)
 	if state.OnlyRevokesMore(old.member.state) {
-		next.id = old.id.WithRevoked(material.Revoked)
+		next.id = old.id.WithRevoked(material.Revoked, material.Expelled)
 		f.parts.dns.SetHost(next.cfg, next.id)
 		return f.putInForce(ctx, &next)
 	}

@@ -78,13 +78,13 @@ func (id *Identity) Blocking(fingerprints []string) *Identity {
 	slices.Sort(all)
 	next.blocklist = slices.Compact(all)
 	next.trust = summarise(id.pool, next.blocklist)
-	return next.WithRevoked(id.revoked)
+	return next.WithRevoked(id.revoked, id.expelled)
 }
 
-// WithRevoked returns this identity with another Material.Revoked.
-func (id *Identity) WithRevoked(fingerprints []string) *Identity {
+// WithRevoked returns this identity with another Material.Revoked and Material.Expelled.
+func (id *Identity) WithRevoked(fingerprints []string, expelled func(cert.Certificate) bool) *Identity {
 	next := *id
-	next.revoked, next.pool = fingerprints, cert.NewCAPool()
+	next.revoked, next.expelled, next.pool = fingerprints, expelled, cert.NewCAPool()
 	next.pool.CAs = id.pool.CAs
 	block(next.pool, slices.Concat(id.blocklist, fingerprints))
 	return &next

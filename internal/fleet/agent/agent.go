@@ -65,8 +65,6 @@ type Agent struct {
 	pinged chan netip.Addr
 	// synced tells the gossip that the authority's blocklist is now in force.
 	synced chan struct{}
-	// refused is the newest policy of which only the blocklist was put in force.
-	refused atomic.Pointer[policy.Signed]
 
 	changed, written chan struct{}
 	lastWrite        atomic.Pointer[write]
@@ -162,10 +160,8 @@ func (a *Agent) take(ctx context.Context, u *protocol.Update, known *policy.Sign
 		err = try(u)
 		if blocks = err == nil || u.Certificate != "" && try(&protocol.Update{Policy: u.Policy}) == nil; !blocks {
 			if p, err := policy.Open(u.Policy, before.Policy.Key); err == nil {
-				next := before.revoking(p.Blocklist)
-				if blocks = next == before || enforce(next) == nil; blocks {
-					a.refused.Store(p)
-				}
+				next := before.withRevocationsOf(p)
+				blocks = next == before || enforce(next) == nil
 			}
 		}
 		a.note(&a.status.Refused, err, "What the fleet has sent is refused")
@@ -179,16 +175,16 @@ func (a *Agent) take(ctx context.Context, u *protocol.Update, known *policy.Sign
 	return blocks, cmp.Or(err, ctx.Err())
 }
 
-// authorities lists those that the host knows of. A policy that it has refused may be the only news of a move.
 func (a *Agent) authorities() []config.HostPort {
 	state, cfg, _ := a.Daemon.InForce()
-	if p := a.refused.Load(); p != nil && p.Serial > state.Policy.Serial {
-		return append(state.authorities(cfg), p.Authorities...)
-	}
 	return state.authorities(cfg)
 }
 
+// authorities lists those that the host knows of. A policy that it has refused may be the only news of a move.
 func (s *State) authorities(cfg *config.Config) []config.HostPort {
+	if p := s.newerRefused(); p != nil {
+		return slices.Concat(s.Policy.Authorities, cfg.Fleet.Authorities, p.Authorities)
+	}
 	return slices.Concat(s.Policy.Authorities, cfg.Fleet.Authorities)
 }
 

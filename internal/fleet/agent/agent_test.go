@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"log/slog"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/gossip"
+	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/policy/policytest"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/pki"
@@ -44,6 +46,19 @@ func TestAPolicyThatIsRefusedStillRevokes(t *testing.T) {
 	blocks, err := a.take(t.Context(), &protocol.Update{Policy: next.Bytes}, nil)
 	if _, m := d.state.Apply(new(config.Config), pki.Material{}); !blocks || err == nil || !slices.Equal(m.Revoked, next.Blocklist) {
 		t.Errorf("the host refuses %v, after %t and %v", m.Revoked, blocks, err)
+	}
+}
+
+func TestAPolicyThatIsRefusedStillExpels(t *testing.T) {
+	fleet, c := policytest.New(), pkitest.NewCA("ca").Peer(pkitest.Host{Name: "lost", Networks: []string{"10.0.0.2/24"}}).Cert
+	p := fleet.Policy(1, 0).Policy
+	p.Lineage, p.Expelled = []string{c.Issuer()}, []policy.Expulsion{{Key: hex.EncodeToString(c.PublicKey())}}
+	next, err := policy.Sign(p, 2, fleet.Key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, m := joinedUnder(t, fleet.Policy(1, 0)).withRevocationsOf(next).Apply(new(config.Config), pki.Material{}); !m.Expelled(c) {
+		t.Error("a certificate that is not on record is admitted")
 	}
 }
 

@@ -65,9 +65,8 @@ func (a *Agent) gossip(ctx context.Context) {
 		case <-a.synced:
 			node.Confirm()
 		case <-retry: // the cause may have gone, and no peer sends it twice
-			if p := a.refused.Load(); p != nil && p.Serial > node.Serial() {
-				out.Fetched = p
-			}
+			state, _, _ := a.Daemon.InForce()
+			out.Fetched = state.newerRefused()
 		case <-ctx.Done():
 			return
 		}
@@ -90,7 +89,7 @@ func (a *Agent) updateNode(node *gossip.Node) {
 	if state.Policy.Serial > node.Serial() {
 		node.Adopt(state.Policy, time.Now())
 	}
-	if p := a.refused.Load(); p != nil {
+	if p := state.newerRefused(); p != nil {
 		node.Refuse(p.Serial)
 	}
 	a.Gate.follow(node, role.Lighthouses)

@@ -3,6 +3,8 @@ package agent
 import (
 	"slices"
 
+	"github.com/slackhq/nebula/cert"
+
 	"laneway/internal/fleet/policy"
 )
 
@@ -11,6 +13,30 @@ const maxKept = 1 << 16
 
 // Revoked returns every fingerprint that the fleet is known to have blocked.
 func (s *State) Revoked() []string { return slices.Concat(s.kept, s.Policy.Blocklist) }
+
+// Expels is for pki.Material.
+func (s *State) Expels(c cert.Certificate) bool {
+	p := s.newerRefused()
+	return s.Policy.Expels(c) || p != nil && p.Expels(c)
+}
+
+// newerRefused returns nil once the policy in force has caught up.
+func (s *State) newerRefused() *policy.Signed {
+	if s.refused == nil || s.refused.Serial <= s.Policy.Serial {
+		return nil
+	}
+	return s.refused
+}
+
+// withRevocationsOf is for a policy that the host cannot use whole. It returns s itself if that has them.
+func (s *State) withRevocationsOf(p *policy.Signed) *State {
+	if s = s.revoking(p.Blocklist); s.refused != nil && s.refused.Serial >= p.Serial {
+		return s
+	}
+	next := *s
+	next.refused = p
+	return &next
+}
 
 // OnlyRevokesMore reports whether s has the policy and certificates of before.
 func (s *State) OnlyRevokesMore(before *State) bool {

@@ -29,6 +29,8 @@ type State struct {
 	// kept has what other policies have blocked and this one does not, oldest first. A revocation is never undone, and
 	// a host cannot tell an entry that has expired from one that a restored database has lost.
 	kept []string
+	// refused is a newer policy of which only the revocations are in force, or nil. The disk has only its fingerprints.
+	refused *policy.Signed
 }
 
 // stored is a State on disk, or in an upgrade.
@@ -113,6 +115,7 @@ func (s *State) Keep(before *State) *State {
 		return s
 	}
 	next := *s.withPolicy(before.Policy).revoking(before.kept)
+	next.refused = before.refused
 	if before.configured == s.configured {
 		next.certs = before.certs
 	}
@@ -140,6 +143,7 @@ func (s *State) store(dir statedir.Dir) error {
 func (s *State) Apply(own *config.Config, m pki.Material) (*config.Config, pki.Material) {
 	m.Certs, m.Revoked = s.certs, s.kept
 	cfg, m := s.Policy.Apply(own, m)
+	m.Expelled = s.Expels
 	cfg.PKI.DisconnectInvalid = true // no policy blocks a certificate that has ended, and its address may be leased again
 	return cfg, m
 }
