@@ -57,7 +57,7 @@ const (
 	fwBatch    = 60 // packets in flight, few enough for any socket buffer
 
 	// fwUnlikeNebula is how many of this seed's packets meet a documented difference. compare alone would excuse more.
-	fwUnlikeNebula = 249
+	fwUnlikeNebula = 250
 
 	fwSubject = 2 // its index among the hosts; the peers come first
 )
@@ -135,6 +135,11 @@ func newFwBench(t *testing.T, binary, peerBinary string) *fwBench {
 	b.cas = id.CAs()
 	b.twin = fwMust(firewall.New(cfg.Firewall, b.own, b.cas))(t)
 	b.plain = fwMust(firewall.New(cfg.Firewall, b.own, b.cas))(t)
+	likeLaneway := b.twin
+	if b.nebula {
+		likeLaneway = b.plain
+	}
+	likeLaneway.UseSockets(func(_, _ netip.AddrPort, _ bool) (bool, bool) { return false, false }, new(firewall.Served), mono.Now()) // no packet here has a socket
 	b.admitted = map[fwEntry]uint64{}
 	b.routes = route.New(id.Networks(), cfg.Tun, nil)
 	for _, d := range peers {

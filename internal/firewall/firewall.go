@@ -155,7 +155,7 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 	s.follow(dir, info.TCPFlags)
 	f.flows.put(hash, &k, s, now)
 	shard.Unlock()
-	if f.served != nil && s.opener == Inbound && dir == Outbound && info.TCPFlags&packet.SYN != 0 {
+	if f.served != nil && s.opener == Inbound && !s.guessed && dir == Outbound && info.TCPFlags&synACK == synACK {
 		f.served.Put(serviceOf(&c, peer), struct{}{})
 	}
 	if forwarded {
@@ -164,9 +164,11 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 	return Allow
 }
 
+const synACK = packet.SYN | packet.ACK
+
 // opens reports whether a packet cannot be a reply.
 func opens(info *packet.Info) bool {
-	return info.Query || info.TCPFlags&(packet.SYN|packet.ACK) == packet.SYN
+	return info.Query || info.TCPFlags&synACK == packet.SYN
 }
 
 // Rejects reports whether a packet refused in this direction is to be answered

@@ -83,6 +83,11 @@ func (f *Firewall) peerOpened(s state, live bool, dir Direction, info *packet.In
 	if accepted, found := f.ask(c, served); found {
 		return accepted
 	}
-	// The kernel does not know. A peer that has called this server before has done so again, and one whose new certificate has lost the rule loses it.
-	return served || rejudged && s.contested && !s.grant.isFor(peer, p)
+	// The kernel does not know. A peer that has called a server behind this host, and may no longer, loses the connection.
+	// With this host's own address it may be a masqueraded call, which can have any port.
+	if served && !admitted && !slices.ContainsFunc(p.networks, func(n netip.Prefix) bool { return n.Addr() == c.local }) {
+		return true
+	}
+	// So does a peer whose new certificate has lost the rule.
+	return rejudged && s.contested && !s.grant.isFor(peer, p)
 }

@@ -64,6 +64,9 @@ So the firewall notes each server that answers a peer's SYN, with no expiry. Whe
 Two ideas were dropped, by reasoning. Barring every unknown connection to a port that some inbound rule covers would freeze idle NFS mounts wherever admins may reach any port.
 Storing each peer's lost certificates would do the same to those peers, and miss a change of our own rules.
 
+`TestFirewallDifferential` failed on the first version, which trusted a note at this host's own address with no socket. That could freeze a masqueraded call, so a note now decides only for a server behind the host, and only once the peer has no rule.
+One verdict of its 10,668 still changed: a reply on such a connection, after the peer's rule had come back and the outbound one had gone. The test's model of Laneway now keeps the notes as the daemon does, and its count of verdicts unlike Nebula's went from 249 to 250.
+
 It costs a map lookup for each accepted connection, and a write every 10 s while new pairs appear. Of more than 32,768 pairs, a random one goes.
 A connection that only Nebula or 0.2.0 saw opening has no note, unless that peer has called the server again. The blocklist ends those.
 

@@ -40,7 +40,7 @@ Laneway hosts, for 1.6.1, 1.9.5 and 1.11.1.
 |---|---|---|
 | A reply through another gateway to the same network | Is admitted | Is admitted if the rule that opened the flow covers that gateway too, as a `group`, `cidr` or `any` rule for both does |
 | A peer whose new certificate no longer matches a rule | Keeps its flows until a reload | Loses them |
-| A flow that has lost its rule, where a rule allows its replies | Is opened again by the next reply | Stays shut to its opener, until it times out or the other side sends a SYN or a ping. A UDP flow's opener is whoever spoke first. A TCP connection that began before the daemon did, or that had timed out, has the opener that the kernel knows. If it knows none, as on a gateway with no conntrack, the peer loses the connection only if it is in use as its certificate changes |
+| A flow that has lost its rule, where a rule allows its replies | Is opened again by the next reply | Stays shut to its opener, until it times out or the other side sends a SYN or a ping. A UDP flow's opener is whoever spoke first. A TCP connection that began before the daemon did, or that had timed out, has the opener that the kernel knows. If it knows none, as on a gateway with no conntrack, the peer loses the connection if it is in use as its certificate changes, or if it has called that server before |
 | A ping from a host that was just pinged, with the same identifier | Passes as a reply | Needs a rule |
 | A refused TCP reset, with `reject` | Is answered with a reset | Is not answered |
 | An idle flow | Can outlive its timeout | Ends within a second of it |
