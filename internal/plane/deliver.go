@@ -85,6 +85,11 @@ func (in *Inbound) decapsulated(d *datagram, b []byte, bare bool, now mono.Time)
 		return
 	}
 	flow, place := d.rx.fragments.arrived(b, &info, &d.Header)
+	if place == order.Stray && d.lostItsFirst() {
+		d.rx.lane.tunnel.dropData(DropLostHead, 1, now)
+		return
+	}
+	in.regret = in.regret || in.late && info.FirstFragment // as the rest may have been dropped for want of it
 	r := in.runOf(&flow)
 	if r != nil && r != in.latest && r.continues(d) && r.Extend(b, bare) {
 		r.added(d)

@@ -6,8 +6,12 @@ import (
 	"laneway/internal/wire"
 )
 
-// maxDatagramsInPieces is how many fragmented datagrams are surely remembered.
-const maxDatagramsInPieces = 256
+const (
+	// maxDatagramsInPieces is how many fragmented datagrams are surely remembered.
+	maxDatagramsInPieces = 256
+	// fragmentSpread is how far apart on a leg the fragments of one datagram are expected to lie, at most.
+	fragmentSpread = 1024
+)
 
 // fragments gives later fragments, which have no ports, the flow of their first.
 type fragments struct {
@@ -86,7 +90,7 @@ func (t *fragments) arrived(b []byte, info *packet.Info, h *wire.Header) (packet
 			place, d.next = order.First, end
 		}
 	case !d.begun:
-		if info.Proto == packet.UDP || info.Proto == packet.TCP {
+		if hasPorts(info) {
 			place = order.Stray
 		}
 	case d.next == 0 || d.next != offset:
@@ -107,4 +111,18 @@ func (t *fragments) arrived(b []byte, info *packet.Info, h *wire.Header) (packet
 	}
 	flow.SrcPort, flow.DstPort = d.srcPort, d.dstPort
 	return flow, place
+}
+
+// isOrphan reports whether flowOf has found no ports for a fragment that needs them. It is sent with generation 0, which no flow has.
+func isOrphan(info *packet.Info, flow *packet.Flow) bool {
+	return info.LaterFragment && hasPorts(info) && *flow == info.Flow
+}
+
+func hasPorts(info *packet.Info) bool { return info.Proto == packet.UDP || info.Proto == packet.TCP }
+
+// lostItsFirst takes a datagram with a fragment whose first has not come. It reports whether the sender had that, and the leg has lost it.
+// Such a fragment is of no use, and nothing tells which flow's order it would have to keep.
+func (d *datagram) lostItsFirst() bool {
+	sequence := &d.rx.sequence
+	return d.Type == wire.TypeLaneData && d.Counter>>wire.SequenceBits != 0 && sequence.Lost() > 0 && d.seq() < sequence.Unbroken()+fragmentSpread
 }

@@ -130,3 +130,40 @@ func TestFragmentsThatEnterLastFirstAllArrive(t *testing.T) {
 	}
 	p.b.expectDrops(drops{})
 }
+
+func TestAFragmentWhoseFirstWasLostDoesNotPassItsFlow(t *testing.T) {
+	w, p := newPair(t, true)
+	s := newStream(p.a, p.b)
+	p.a.read(datagramsOf(s, 1, 2)...)
+	sent := w.take()
+	w.arrive(slices.Delete(sent, 26, 28)...) // the last of one datagram, and the first of the next
+	w.pass(time.Second)
+	expectUnmixed(t, p.b.packets(), 26)
+	p.b.expectDrops(drops{plane.DropLostHead: 26})
+
+	for _, b := range slices.Backward(packettest.Fragments(s.packet(2000), 3, 1200)) {
+		p.a.read(offloadtest.Plain(b))
+	}
+	w.pass(20 * ms)
+	w.flow()
+	if got := len(p.b.packets()); got != 2 {
+		t.Errorf("after the loss, %d of 2 fragments that entered last first were delivered", got)
+	}
+}
+
+func TestAPathThatSwapsFragmentsLosesOnlyItsFirstDatagram(t *testing.T) {
+	w, p := newPair(t, true)
+	s := newStream(p.a, p.b)
+	for id := range uint32(10) {
+		p.b.packets()
+		p.a.read(datagramsOf(s, 1+id, 1)...)
+		sent := w.take()
+		w.arrive(sent[1:]...)
+		w.pass(5 * ms)
+		w.arrive(sent[0])
+		w.pass(200 * ms)
+		if id > 0 {
+			expectUnmixed(t, p.b.packets(), 27)
+		}
+	}
+}

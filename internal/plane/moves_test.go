@@ -335,7 +335,7 @@ func TestFragmentsKeepTheirPlaceAcrossAMove(t *testing.T) {
 }
 
 // The kernel hands on a datagram when its last piece comes, so no piece may come after the next datagram.
-func TestFragmentAheadOfItsFirstIsNotHeldAfterAMove(t *testing.T) {
+func TestFragmentThatOvertakesItsFirstIsDroppedAfterAMove(t *testing.T) {
 	w, p, _, s := onLane(t)
 	p.use(2)
 	s.send(1)
@@ -351,7 +351,8 @@ func TestFragmentAheadOfItsFirstIsNotHeldAfterAMove(t *testing.T) {
 		w.pass(20 * ms) // longer than a leg waits for a gap to fill
 	}
 	w.pass(time.Second)
-	expectPackets(t, p.b, [][]byte{sent[1], sent[0], sent[2]})
+	expectPackets(t, p.b, [][]byte{sent[0], sent[2]})
+	p.b.expectDrops(drops{plane.DropLostHead: 1})
 }
 
 // A gateway can be sent fragments whose first takes another route.

@@ -225,6 +225,9 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		t.placer.End(&f.place, now)
 	}
 	o.forward(it, f, now)
+	if isOrphan(&it.Info, &key) {
+		it.generation = 0
+	}
 }
 
 // route returns the tunnel for a packet, or nil if it has kept, dropped or sent the packet itself.

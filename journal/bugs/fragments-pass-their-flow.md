@@ -1,0 +1,17 @@
+# Fragments whose first was lost passed their flow
+
+**Found by** the `audit` tester, a model. Script: `audit-fragments-pass-their-flow`.
+
+**How it showed.** Under 2% loss, 202 packets left the device out of order. No program saw it, as those datagrams were never whole.
+
+**Cause.** A later fragment has no ports. If its first was unknown it was in no flow's order, and was delivered at once.
+
+**Fix.** It is dropped as `lost_head` if its leg has just lost something, and the sender had its first. One that reached the sender ahead of its first is sent with generation 0, and is still delivered.
+A first that comes late lengthens the leg's wait at gaps, or a path that swaps fragments would lose every such datagram.
+
+**Not taken.** To drop any such fragment after a gap. A gateway that is sent fragments last first would lose nearly all on a lossy path. That does happen from a sender of 0.2.0, which marks none.
+
+**Cost.** The first datagram whose fragments a path swaps by more than its wait is lost. An older test required that one to be delivered out of order.
+It is now `TestFragmentThatOvertakesItsFirstIsDroppedAfterAMove`.
+
+**Tests.** `TestAFragmentWhoseFirstWasLostDoesNotPassItsFlow` and `TestAPathThatSwapsFragmentsLosesOnlyItsFirstDatagram`, in `internal/plane`.
