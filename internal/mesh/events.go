@@ -32,7 +32,7 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 		if m.table.Primary(e.Addr) == nil && !m.dialer.Start(e.Addr, dial.ForData, 0, now) {
 			m.plane.Abandon(e.Addr, now, now)
 		}
-	case plane.EventConfirmed, plane.EventMessage, plane.EventLaneControl, plane.EventRoamed, plane.EventActive, plane.EventOvertaken, plane.EventUnvalidated:
+	case plane.EventConfirmed, plane.EventMessage, plane.EventLaneControl, plane.EventRoamed, plane.EventActive, plane.EventOvertaken, plane.EventUnvalidated, plane.EventReturned:
 		if t := m.table.Find(e.Tunnel); t != nil {
 			m.handleSealed(t, e, now)
 		}

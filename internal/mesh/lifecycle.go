@@ -112,9 +112,7 @@ func (r *lifecycle) leads(t *hostmap.Tunnel) bool {
 func (r *lifecycle) promote(t *hostmap.Tunnel, now mono.Time) {
 	old := t.Peer.Primary()
 	retirementOf(t).timer.Stop()
-	if old != nil && old.Stage() == hostmap.Live && old.Path() != t.Path() && t.Quirks().DeliversOutOfOrder {
-		r.nebulaPaths.Drain(old, now)
-	}
+	r.nebulaPaths.Succeeds(t, old, now)
 	r.Table.SetPrimary(t.Peer, t)
 	r.Plane.SetPrimary(t.Tunnel, now)
 	if old != nil && old.Stage() == hostmap.Live {
@@ -129,7 +127,6 @@ func (r *lifecycle) promote(t *hostmap.Tunnel, now mono.Time) {
 func (r *lifecycle) close(t *hostmap.Tunnel, why string, now mono.Time) {
 	if t.Stage() == hostmap.Live || t.Stage() == hostmap.Unconfirmed {
 		r.Out.Close(t, now)
-		r.closeAheadOfHandshake(t, now)
 	}
 	r.remove(t, why, now)
 }

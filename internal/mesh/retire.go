@@ -4,9 +4,7 @@ import (
 	"laneway/internal/compat"
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
-	"laneway/internal/path"
 	"laneway/internal/timer"
-	"laneway/internal/wire"
 )
 
 // maxRepeats bounds how often a close is repeated.
@@ -89,14 +87,4 @@ func (r *lifecycle) closeMayStrand(t *hostmap.Tunnel, now mono.Time) bool {
 func (r *lifecycle) stopSending(t *hostmap.Tunnel, now mono.Time) {
 	r.Out.Close(t, now)
 	t.MarkClosed(now)
-}
-
-// closeAheadOfHandshake sends a Nebula a close from the listen port too, where our next handshake will begin.
-// It then refuses whatever data the next tunnel's has overtaken.
-func (r *lifecycle) closeAheadOfHandshake(t *hostmap.Tunnel, now mono.Time) {
-	if to := t.Path(); t.Primary() && t.Quirks().DeliversOutOfOrder && to.Port != 0 && t.Flowing(path.MaxQueue, now) {
-		to.Port = 0
-		r.Out.Count.Tx.Close++
-		t.SendOn(to, wire.TypeClose, 0, nil, now)
-	}
 }

@@ -29,8 +29,8 @@ func (m *Mesh) join(o Options, now mono.Time) {
 	m.dialer = dial.New(env, others, m.gate, m.discovery)
 	m.rendezvous = rendezvous.New(env, others)
 	m.relays = relay.New(env, others)
-	m.nebulaPaths = nebula.NewPaths(env, others)
 	m.closer = nebula.NewCloser(env, others)
+	m.nebulaPaths = nebula.NewPaths(env, others, m.closer.Record())
 	m.lanes = m.newLanes(o, env.Budget)
 	prober := nebula.NewProber(env)
 

@@ -58,7 +58,7 @@ func (in *Inbound) putInTurn(r *receiver, batch []datagram, now mono.Time) []dat
 	for i := range batch {
 		d := &batch[i]
 		class := in.plane.replayClass(d)
-		if r.waitsForOthers(d) && in.setAside(r, changeClass, d) {
+		if r.waitsForOthers(d, now) && in.setAside(r, changeClass, d) {
 			r.aside.newest = d.stamp
 			continue
 		}
@@ -81,9 +81,9 @@ func (in *Inbound) putInTurn(r *receiver, batch []datagram, now mono.Time) []dat
 }
 
 // waitsForOthers reports whether d belongs in changeClass. It notes the arrival of a new tunnel's data that does.
-func (r *receiver) waitsForOthers(d *datagram) bool {
+func (r *receiver) waitsForOthers(d *datagram, now mono.Time) bool {
 	t := r.lane.tunnel
-	waits := d.isNebulaData() && (len(r.aside.byClass[changeClass]) > 0 || d.mayWaitForOthers() && t.turnAmongTunnels(d) != 0)
+	waits := d.isNebulaData() && (len(r.aside.byClass[changeClass]) > 0 || d.mayWaitForOthers() && t.turnAmongTunnels(d, now) != 0)
 	if waits && !t.Ranked() {
 		t.peer.ranking.noteUnranked(&d.from, d.stamp, nebulaSkew)
 	}
@@ -141,7 +141,7 @@ func (in *Inbound) expireAside(r *receiver, unread order.Unread, now mono.Time) 
 		in.takeBack(r, class, func(h *held) bool {
 			turn := min(h.stamp, now)
 			if class == changeClass {
-				turn = max(turn, t.turnAmongTunnels(&h.datagram))
+				turn = max(turn, t.turnAmongTunnels(&h.datagram, now))
 			}
 			due := unread.Extend(turn, now)
 			if due > now {

@@ -58,6 +58,9 @@ type ranking struct {
 	// arrived, and contested is a copy of unranked.until for threads that take no lock.
 	latest, contested instant
 	unranked          unranked
+	// atGap says that some of the top one's data waits for an earlier datagram.
+	atGap   atomic.Bool
+	transit atomic.Int64 // a copy of the top one's
 }
 
 func (r *ranking) raise(t *Tunnel, epoch uint64, now mono.Time) {

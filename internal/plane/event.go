@@ -38,6 +38,8 @@ const (
 	EventOvertaken
 	// EventUnvalidated says that packets are waiting for Tunnel to be Validated.
 	EventUnvalidated
+	// EventReturned says that data has come on a Tunnel that a Nebula had left. It counts as stragglers until ProveReturn.
+	EventReturned
 )
 
 // Event is something for the control plane. Its Tunnel may since have been removed.

@@ -44,6 +44,8 @@ const (
 	gateRelayShut
 	// gateValidating lasts until the tunnel, and its relay's, are Validated. It raises EventUnvalidated.
 	gateValidating
+	// gateFenced lasts as long as the tunnel's Fence.
+	gateFenced
 )
 
 // gate exists only while something waits at it. The directory's lock guards it.
@@ -89,6 +91,9 @@ func (d *directory) state(addr netip.Addr, now mono.Time) (gateState, *Tunnel) {
 	}
 	if !t.valid() {
 		return gateValidating, t
+	}
+	if t.validation.fenced.Load() {
+		return gateFenced, nil
 	}
 	return gateOpen, nil
 }

@@ -63,6 +63,7 @@ func (in *Inbound) settle(r *receiver, now mono.Time) {
 		in.regret = false
 		r.sequence.Regret(now)
 	}
+	r.noteGap()
 	r.hold.Store(int64(r.sequence.Hold()))
 	if r.sequence.Waiting() > 0 && in.plane.timers.waiting.Add(r, &r.listed) {
 		in.plane.cfg.Alarm(r.sequence.Deadline())

@@ -134,6 +134,12 @@ func (q *Ingress) sweep(now mono.Time) {
 	}
 }
 
+// awaitStamp returns once any batch that is being read has its sequence numbers.
+func (q *Ingress) awaitStamp() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+}
+
 func (q *Ingress) size() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -222,10 +222,19 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 	}
 	ts.mu.Unlock()
 	// Nebula counts the skip as loss, so an idle tunnel is spared it.
-	if now.Sub(t.last.dataSpoke.get()) < tailLife {
+	if t.MayStraggle(now) {
 		own.out.skip(t, nebulaWindow, now)
 	}
 	t.path.Store(&to)
+}
+
+// SetUnproved says whether a Nebula peer has been sent data that is not known to have arrived.
+func (t *Tunnel) SetUnproved(unproved bool) { t.nebula.unproved = unproved }
+
+// MayStraggle reports whether data for a Nebula peer may be on its way. What is known of recent data may be a guess, or out of date.
+func (t *Tunnel) MayStraggle(now mono.Time) bool {
+	spoke := t.last.dataSpoke.get()
+	return t.nebula.unproved || spoke != 0 && now.Sub(spoke) < tailLife
 }
 
 // LeaveFirstWindow must precede the first relay frame to Nebula 1.9 or older, which
@@ -247,8 +256,21 @@ func (t *Tunnel) SealClose() SealedClose {
 	own := &t.plane.own
 	own.mu.Lock()
 	defer own.mu.Unlock()
-	header := wire.Header{Type: wire.TypeClose, Index: t.base.remote, Counter: nebulaLimit}.Append(nil)
-	return SealedClose(t.nebula.tx.key.Seal(slices.Clone(header), own.out.nonce.of(&t.nebula.tx.key, nebulaLimit), nil, header))
+	return t.sealClose(nebulaLimit)
+}
+
+// SealFinalClose returns one with the next counter. It is for a tunnel that will send nothing more, or it could fall out of the peer's window.
+func (t *Tunnel) SealFinalClose(now mono.Time) SealedClose {
+	own := &t.plane.own
+	own.mu.Lock()
+	defer own.mu.Unlock()
+	return t.sealClose(own.out.skip(t, 1, now))
+}
+
+// sealClose is called under ownSender.mu.
+func (t *Tunnel) sealClose(counter uint64) SealedClose {
+	header := wire.Header{Type: wire.TypeClose, Index: t.base.remote, Counter: counter}.Append(nil)
+	return SealedClose(t.nebula.tx.key.Seal(slices.Clone(header), t.plane.own.out.nonce.of(&t.nebula.tx.key, counter), nil, header))
 }
 
 // Index returns the one that the peer chose for the tunnel.
@@ -257,9 +279,12 @@ func (c SealedClose) Index() wire.Index {
 	return h.Index
 }
 
-// skip leaves n counters of Nebula's session unused.
-func (w *writer) skip(t *Tunnel, n int, now mono.Time) {
-	if c := w.begin(t.nebula.tx, n, t.path.Load()); c != nil {
-		w.submit(t.nebula.tx, c, now)
+// skip leaves n counters of Nebula's session unused. It returns the first, or nebulaLimit if they have run out.
+func (w *writer) skip(t *Tunnel, n int, now mono.Time) uint64 {
+	c := w.begin(t.nebula.tx, n, t.path.Load())
+	if c == nil {
+		return nebulaLimit
 	}
+	defer w.submit(t.nebula.tx, c, now)
+	return c.first
 }

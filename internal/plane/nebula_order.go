@@ -21,6 +21,8 @@ const (
 	nebulaOverlap = time.Second
 	// replyWait is the longest that data waits behind that of a tunnel whose handshake reply has not been read.
 	replyWait = time.Second
+	// gapCheck is how often a new tunnel's data looks whether the top one's still waits at a gap.
+	gapCheck = time.Millisecond
 )
 
 // unranked is the data of a new tunnel that has arrived and has not been delivered. The zero value is none.
@@ -29,10 +31,13 @@ type unranked struct {
 	since, until mono.Time
 }
 
-// lead returns how far data on a path may be ahead of the top tunnel's, as Nebula leaves a relay without waiting for what is on it. The caller holds r.mu.
+// lead returns how far data on a path may be ahead of the top tunnel's, as Nebula leaves a way without waiting for what is on it. The caller holds r.mu.
 func (r *ranking) lead(from *Path) time.Duration {
-	if from.Relay != nil || r.via.Relay == nil {
+	switch {
+	case oneWay(*from, r.via):
 		return 0
+	case r.via.Relay == nil:
+		return min(time.Duration(r.transit.Load()), nebulaSkew)
 	}
 	return min(nebulaSkew+2*time.Duration(HopOf(r.via).transit.Load()), nebulaOverlap)
 }
@@ -61,7 +66,7 @@ func (d *datagram) mayWaitForOthers() bool {
 }
 
 // turnAmongTunnels returns the time up to which the sockets must have been read before d is ranked, or 0 if it need not wait.
-func (t *Tunnel) turnAmongTunnels(d *datagram) mono.Time {
+func (t *Tunnel) turnAmongTunnels(d *datagram, now mono.Time) mono.Time {
 	r, stamp := &t.peer.ranking, d.stamp
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -72,6 +77,8 @@ func (t *Tunnel) turnAmongTunnels(d *datagram) mono.Time {
 		if r.unranked.since < stamp && stamp <= r.unranked.until {
 			return min(r.unranked.until, stamp.Add(replyWait))
 		}
+	case !t.Ranked() && r.atGap.Load() && now.Sub(stamp) < nebulaOverlap:
+		return now.Add(gapCheck)
 	case !t.Ranked() && r.lead(&d.from) > 0:
 		return stamp.Add(r.lead(&d.from))
 	case !t.Ranked() || stamp.Sub(r.raised) > nebulaOverlap:
@@ -95,18 +102,58 @@ func (r *ranking) persists(d *datagram) bool {
 
 // mayTakeTop reports whether d may have been sent after all that the top tunnel has brought. The caller holds r.mu.
 func (r *ranking) mayTakeTop(t *Tunnel, d *datagram) bool {
-	switch since := d.stamp.Sub(r.raised); {
+	switch {
 	case r.barsNebula(t) || t.left():
 		return false
 	case r.epoch != 0: // Nebula has taken a Laneway's place
 		return true
 	case d.stamp < r.latest.get() && (t.Ranked() || d.stamp.Add(r.lead(&d.from)) < r.latest.get()):
 		return false
-	case t.Ranked():
-		return oneWay(d.from, r.via) || since > nebulaOverlap
+	case r.needsProof(t, d):
+		return t.nebula.proof.covers(d, r.latest.get())
 	default:
-		return oneWay(d.from, r.via) || since >= nebulaSkew
+		return oneWay(d.from, r.via) || d.stamp.Sub(r.raised) >= nebulaSkew
 	}
+}
+
+// needsProof reports whether Nebula has left d's tunnel at some time, and d came by another way than the top one's data.
+// That way may have held it for any time. The caller holds r.mu.
+func (r *ranking) needsProof(t *Tunnel, d *datagram) bool {
+	return r.epoch == 0 && r.top.Load() != 0 && !oneWay(d.from, r.via) &&
+		(t.Ranked() || t.serial < r.serial || t.nebula.takenUp.get().Add(r.lead(&d.from)) < r.latest.get())
+}
+
+// returnProof is a test of a tunnel that Nebula may have gone back to. Its peer's ranking.mu guards it.
+type returnProof struct {
+	// asked is no later than the test left, and answer is the counter of its reply, or 0.
+	asked  mono.Time
+	answer uint64
+}
+
+// covers reports whether d is known to have been sealed after a time.
+func (p returnProof) covers(d *datagram, after mono.Time) bool {
+	return p.asked > after && p.answer != 0 && d.Counter > p.answer
+}
+
+// askProof raises EventReturned. The caller holds ranking.mu.
+func (t *Tunnel) askProof(now mono.Time) {
+	p := &t.nebula.proof
+	stale := p.asked <= t.peer.ranking.latest.get()
+	if !stale && p.answer != 0 || now.Sub(t.reported.returned.get()) < overtakenGap {
+		return
+	}
+	if stale {
+		*p = returnProof{asked: now}
+	}
+	t.reported.returned.touch(now)
+	t.plane.notify(Event{Kind: EventReturned, Tunnel: t})
+}
+
+// ProveReturn takes the counter of the reply to a test that has followed an EventReturned.
+func (t *Tunnel) ProveReturn(counter uint64) {
+	t.peer.ranking.mu.Lock()
+	defer t.peer.ranking.mu.Unlock()
+	t.nebula.proof.answer = counter
 }
 
 // oneWay reports whether two paths keep one order. A relay's entry is replaced with the tunnel to that relay, and its frames stay in order.
@@ -134,6 +181,8 @@ func (t *Tunnel) nebulaRank(d *datagram, now mono.Time) uint64 {
 		}
 		r.via = d.from
 		r.raise(t, 0, d.stamp)
+	} else if r.needsProof(t, d) && !t.left() {
+		t.askProof(now)
 	}
 	return t.rank.Load()
 }
@@ -145,6 +194,7 @@ func (t *Tunnel) noteArrival(d *datagram) {
 	}
 	r := &t.peer.ranking
 	r.latest.Store(int64(d.stamp))
+	r.transit.Store(t.transit.Load())
 	if d.rx.dataFrom == nil || d.from != *d.rx.dataFrom {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -152,6 +202,14 @@ func (t *Tunnel) noteArrival(d *datagram) {
 			d.rx.dataFrom = new(Path)
 		}
 		r.via, *d.rx.dataFrom = d.from, d.from
+	}
+}
+
+// noteGap follows any change of what waits in r's sequencer. The caller has locked r.
+func (r *receiver) noteGap() {
+	t, waits := r.lane.tunnel, r.sequence.Waiting() > 0
+	if atGap := &t.peer.ranking.atGap; r == t.nebula.rx && atGap.Load() != waits && t.top() {
+		atGap.Store(waits)
 	}
 }
 

@@ -180,3 +180,21 @@ func (all *pacers) expire(w *writer, now mono.Time) mono.Time {
 		return due
 	})
 }
+
+// SendRawBehind is SendRaw for a datagram that must not pass the data which has been through t's gate. It does if that data cannot move.
+func (t *Tunnel) SendRawBehind(path Path, datagram []byte, now mono.Time) {
+	p := t.plane
+	if !p.permits(nil, path) || HoldsFrames(t.Path(), now) || t.peer.pacer.isDraining() {
+		p.SendRaw(path, datagram, now)
+		return
+	}
+	for _, q := range p.allIngresses() {
+		q.awaitStamp()
+	}
+	p.own.mu.Lock()
+	defer p.own.mu.Unlock()
+	if c := p.own.out.begin(t.nebula.tx, 1, &path); c != nil {
+		c.add(datagram)
+		p.own.out.submit(t.nebula.tx, c, now)
+	}
+}

@@ -94,13 +94,17 @@ type nebulaSession struct {
 	// cameBefore and lostBefore are its Gaps in earlier processes.
 	cameBefore, lostBefore uint32
 	long                   longCame
+	unproved               bool // see SetUnproved; it belongs to the control goroutine
+	// takenUp is when the peer was first known to have it.
+	takenUp instant
+	proof   returnProof
 }
 
 // lastTraffic has the times of Activity, and that of Framed.
 type lastTraffic struct{ heard, spoke, dataHeard, dataSpoke, framed instant }
 
 // lastEvents spaces out the events that any datagram could raise.
-type lastEvents struct{ roamed, overtaken instant }
+type lastEvents struct{ roamed, overtaken, returned instant }
 
 // formerLanes is what is left of a tunnel's closed lanes.
 type formerLanes struct {
@@ -147,6 +151,9 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	t.validation.paused.Store(p.peers.paused.Load())
 	t.path.Store(new(spec.Path))
 	t.Sleep()
+	if spec.Initiator {
+		t.nebula.takenUp.touch(now)
+	}
 	t.base = &Lane{tunnel: t, local: spec.LocalIndex, remote: spec.RemoteIndex}
 	t.nebula.tx = newSender(t.base, func() secret { return t.nebula.send }, wire.FirstCounter, nebulaLimit)
 	t.nebula.rx = newReceiver(t.base, func() secret { return t.nebula.recv })
@@ -220,6 +227,7 @@ func (t *Tunnel) confirm(d *datagram) bool {
 	if t.offer != nil && (d.Type == wire.TypeLaneData || d.Reserved&wire.FlagLaneway != 0) {
 		t.laneway.Store(true)
 	}
+	t.nebula.takenUp.CompareAndSwap(0, int64(d.stamp))
 	t.confirmed.Store(t.plane.notify(Event{Kind: EventConfirmed, Tunnel: t, Header: d.Header, From: d.from}))
 	return t.confirmed.Load()
 }
@@ -234,6 +242,9 @@ func (t *Tunnel) route() *Path {
 	}
 	return t.path.Load()
 }
+
+// Addr returns the overlay address that identifies the peer.
+func (t *Tunnel) Addr() netip.Addr { return t.addrs[0] }
 
 // Laneway reports whether the peer is known to run Laneway.
 func (t *Tunnel) Laneway() bool { return t.laneway.Load() }

@@ -23,7 +23,8 @@ type validation struct {
 	paused      atomic.Int64
 	invalidated atomic.Bool
 	// asked says that EventUnvalidated has been raised since.
-	asked atomic.Bool
+	asked  atomic.Bool
+	fenced atomic.Bool // see Fence
 }
 
 // WatchPauses begins the search for pauses. From then on, Sweep must be called well within each minPause.
@@ -72,5 +73,16 @@ func (t *Tunnel) Validated(paused time.Duration, now mono.Time) {
 func (t *Tunnel) askValidation() {
 	if asked := &t.validation.asked; !asked.Swap(true) && !t.plane.notify(Event{Kind: EventUnvalidated, Tunnel: t}) {
 		asked.Store(false)
+	}
+}
+
+// Fence says whether t's own data is to wait at the gate, as it could pass that of an earlier tunnel.
+func (t *Tunnel) Fence(shut bool, now mono.Time) {
+	switch {
+	case t.validation.fenced.Swap(shut) == shut:
+	case shut:
+		t.plane.peers.version.Add(1)
+	default:
+		t.plane.cfg.Alarm(now)
 	}
 }

@@ -13,6 +13,6 @@ fall together. This fits the run's record, but that run was not repeated.
 **Wrong guess.** The first test counted `late` drops at the simulation's Nebula, and failed with the fix too. That Nebula is our own code, with a replay window for
 each socket, so a test does not move its window for data. The test reads the counters on the wire instead.
 
-**Cost.** One more test, and 8,192 more in Nebula's count of lost packets. If that test is lost, the straggler is admitted as before.
+**Cost.** One more test, and 8,192 more in Nebula's count of lost packets. If that test was lost, the straggler was admitted as before. Data now [waits for its answer](../proving-a-change-of-tunnel.md).
 
 **Test.** `TestNebulaRefusesAReplacedTunnelsStragglersWhenTheNewOneFailsOver`, in `internal/sim`.

@@ -225,7 +225,7 @@ datagram is 215 ms overdue, or after that at most 32 ms. A flow that has been si
 | Generations run low | Above 2^33, new tunnels take the epoch plus one and old ones are replaced. At 2^34 sending stops | Stragglers, once |
 | The receiver forgets a flow | The peer's *floor* rises to that flow's last stamp. An unknown flow must start above the floor, or in the floor's generation and not late on its leg | Stragglers |
 | The sender forgets a flow | It comes back with a new generation | Stragglers, if it was busy |
-| Fragments | Both ends give a later fragment the flow of the first with its addresses, protocol and ID. The sender keeps them on one leg and generation. One that has no such first is delivered at once. An IPv4 datagram's are written together, after up to 100 ms, since Linux drops one whose fragments lie far apart | Nothing |
+| Fragments | Both ends give a later fragment the flow of the first with its addresses, protocol and ID. The sender keeps them on one leg and generation. One that has no such first is delivered at once, unless its leg has lost that. An IPv4 datagram's are written together, after up to 100 ms, since Linux drops one whose fragments lie far apart | Nothing |
 | A path reorders | The receiver puts each leg back in sequence. It waits 2 ms at a gap, unless the leg has lost a datagram in the last second. Once it has had to drop a late packet, it waits 8 to 100 ms at each | What is still late |
 | A Nebula sender's data overtakes its message 2 | Up to 32 MiB for the indexes of handshakes under way are kept, and opened when the tunnel is made | Nothing |
 | A Nebula sender | The same guard, on its plain counter. Each of its tunnels takes a new rank with its first data | Stragglers |
@@ -243,7 +243,8 @@ Nebula declares no order among its tunnels, and may go back to an older one. So 
 | Is the tunnel's first | It takes a new rank once all that arrived before it has been read. Later data on the old tunnel waits for that, up to 1 s if the handshake's reply is missing |
 | Is the tunnel's first, and comes by another path within 100 ms of a change | It is dropped, since either tunnel may be the newer |
 | Comes on an older tunnel by the top one's path | It waits, and takes a new rank if it goes on for 100 ms while the top tunnel brings nothing |
-| Comes on an older tunnel over 1 s after the change | It takes a new rank |
+| The same, over 1 s after the change | It takes a new rank |
+| Comes on an older tunnel by another way | It takes a new rank only once a test's reply shows that it is later than the top tunnel's |
 | Comes after the receiver has closed the tunnel | It takes no new rank, unless it is the first and the primary has had none since the close |
 
 ## Choosing among addresses

@@ -329,6 +329,10 @@ func (d *Dialer) send(dl *Dial, to plane.Path, now mono.Time) {
 		d.mesh.MayEndByHandshake(reached)
 	}
 	dl.sent, dl.retry.pooled = now, dl.retry.pooled || to.Port != 0
+	if reached != nil && reached.Quirks().DropsTunnelOnRehandshake {
+		d.Out.Rehandshake(reached, to, dl.attempt.Message, now)
+		return
+	}
 	d.Out.Handshake(to, wire.Header{Counter: 1}, dl.attempt.Message, now)
 }
 

@@ -31,7 +31,7 @@ type PathController interface {
 	Check(t *Tunnel, now mono.Time)
 	// Move changes a tunnel's primary path.
 	Move(t *Tunnel, to plane.Path, mode MoveMode, now mono.Time)
-	// Handle takes an EventActive or an EventLaneControl.
+	// Handle takes an EventActive, an EventReturned or an EventLaneControl.
 	Handle(t *Tunnel, e plane.Event, now mono.Time)
 	// RTT returns the round trip that the controller's tests have last taken, if it has timed any.
 	RTT(t *Tunnel) (rtt time.Duration, known bool)

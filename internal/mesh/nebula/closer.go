@@ -42,8 +42,21 @@ func NewCloser(env hostmap.Env, mesh Mesh) *Closer {
 // Record returns what the next daemon's CloseLost needs.
 func (c *Closer) Record() *SealedCloses { return c.record }
 
-// closeState says whether a tunnel's close has been made due.
-type closeState struct{ ensured bool }
+// closeState is what is known of a tunnel's close.
+type closeState struct {
+	// ensured says that it has been made due, and fenced that a fence has it. Either then takes it off the record.
+	ensured, fenced bool
+	final           plane.SealedClose
+}
+
+// finalClose returns the close of a tunnel that has ended. Unlike the one on record it has the next counter, so Nebula counts no loss for it.
+func finalClose(t *hostmap.Tunnel, now mono.Time) plane.SealedClose {
+	s := hostmap.StateOf[closeState](t)
+	if s.final == (plane.SealedClose{}) {
+		s.final = t.SealFinalClose(now)
+	}
+	return s.final
+}
 
 // dueCloses is the closes that one peer is not known to have had.
 type dueCloses struct {
@@ -120,7 +133,7 @@ func (c *Closer) Adopt(t *hostmap.Tunnel, now mono.Time) {
 func (c *Closer) Release(t *hostmap.Tunnel, last bool, now mono.Time) {
 	if last && c.mesh.HasEntries(t) && t.Quirks().RelayPanicsOnMigration {
 		c.Ensure(t, now)
-	} else if t.Quirks().RevertsToOldTunnel && !hostmap.StateOf[closeState](t).ensured {
+	} else if s := hostmap.StateOf[closeState](t); t.Quirks().RevertsToOldTunnel && !s.ensured && !s.fenced {
 		c.record.remove(t.SealClose())
 	}
 }
@@ -161,6 +174,9 @@ func (c *Closer) send(due dueClose, primary *hostmap.Tunnel, now mono.Time) {
 	if t := due.tunnel; t != nil && t.Stage() != hostmap.Gone { // so that the close follows the data that is queued for it
 		c.Out.Close(t, now)
 		return
+	}
+	if due.tunnel != nil {
+		due.sealed = finalClose(due.tunnel, now)
 	}
 	c.Out.Count.Tx.Close++
 	c.Plane.SendRaw(primary.Path(), due.sealed[:], now)

@@ -26,17 +26,26 @@ type drain struct {
 	// tunnel is nil unless a drain is under way.
 	tunnel *hostmap.Tunnel
 	path   plane.Path
+	way    way
 	label  wire.Label
 	limit  *timer.Timer
 }
 
-func (d *drain) nextLabel() wire.Label { return hostmap.FirstDrainLabel + d.label%2 }
+func (d *drain) nextLabel() wire.Label { return otherLabel(d.label) }
+
+// otherLabel returns the second of the two that drains take, given either.
+func otherLabel(l wire.Label) wire.Label { return hostmap.FirstDrainLabel + l%2 }
+
+// follows reports whether the drain's answer will show that a former tunnel's data has arrived.
+func (d *drain) follows(f former) bool {
+	return d.tunnel != nil && (f.tunnel == d.tunnel || f.way == d.way)
+}
 
 func drainOf(p *hostmap.Peer) *drain { return hostmap.PeerStateOf[drain](p) }
 
 // SpareLabel lends the label that a peer's next drain will not use. All others have owners.
 func (n *Paths) SpareLabel(p *hostmap.Peer) wire.Label {
-	return hostmap.FirstDrainLabel + drainOf(p).nextLabel()%2
+	return otherLabel(drainOf(p).nextLabel())
 }
 
 // LeavesRelay reports whether a peer's last data through a relay is being waited for.
@@ -51,7 +60,7 @@ func (n *Paths) Drain(t *hostmap.Tunnel, now mono.Time) {
 	if monitor == nil || d.tunnel != nil || !t.Flowing(path.MaxQueue, now) || monitor.Silent() || n.mesh.Health(t).Symptom >= hostmap.GotRecvError {
 		return
 	}
-	*d = drain{tunnel: t, path: t.Path(), label: d.nextLabel()}
+	*d = drain{tunnel: t, path: t.Path(), way: wayOf(t.Path()), label: d.nextLabel()}
 	limit := t.RoundTrip() + drainLimit
 	if plane.HoldsFrames(t.Path(), now) {
 		limit += holdDelay
@@ -65,9 +74,10 @@ func (n *Paths) Drain(t *hostmap.Tunnel, now mono.Time) {
 func (n *Paths) drained(p *hostmap.Peer, now mono.Time) {
 	d := drainOf(p)
 	d.limit.Stop()
-	d.tunnel.Drained(now)
+	defer d.tunnel.Drained(now) // behind any fence
 	d.tunnel = nil
 	if t := p.Primary(); n.Monitors(t) {
+		n.raiseFence(t, now)
 		pathStateOf(t).monitor.Resume()
 		pathStateOf(t).step.Set(now)
 	}
@@ -76,7 +86,7 @@ func (n *Paths) drained(p *hostmap.Peer, now mono.Time) {
 // undrained ends a drain that was never answered. Its move is then a forced one.
 func (n *Paths) undrained(p *hostmap.Peer, now mono.Time) {
 	if t := drainOf(p).tunnel; !t.Primary() {
-		n.refuseStragglers(t, p.Primary().Path(), now)
+		n.bringAlong(t, p.Primary().Path(), now)
 	} else if t.Path() != drainOf(p).path {
 		n.failOver(t, t.Path(), false, 0, now)
 	}
@@ -94,30 +104,39 @@ func (n *Paths) Replaced(old *hostmap.Tunnel, now mono.Time) {
 	switch {
 	case old.Path() == t.Path():
 	case drainOf(old.Peer).tunnel == nil:
-		n.refuseStragglers(old, t.Path(), now)
+		n.bringAlong(old, t.Path(), now)
 	case n.mesh.HasEntries(old) && !t.Relayed(): // so that its entries move between two relay tunnels on one path
 		old.SetPath(t.Path())
 		pathStateOf(old).spare.Moved()
 	}
 }
 
-// refuseStragglers moves the peer's replay window for a replaced tunnel past all its data, ahead of the primary's on the same path.
-func (n *Paths) refuseStragglers(t *hostmap.Tunnel, to plane.Path, now mono.Time) {
+// bringAlong takes a replaced tunnel that has lately been in use to the primary's path, and has the peer follow.
+func (n *Paths) bringAlong(t *hostmap.Tunnel, to plane.Path, now mono.Time) {
 	if t.Flowing(path.MaxQueue, now) {
-		t.FailOver(to, false, now, now)
+		n.skip(t, to, now)
 		pathStateOf(t).spare.Moved()
-		n.Out.TestOn(t, to, now)
+		n.test(t, to, pathStateOf(t).fenceLabel, now)
 	}
+}
+
+// skip puts a replaced tunnel on a path. Its next message moves the peer's replay window past any data that may straggle.
+func (n *Paths) skip(t *hostmap.Tunnel, to plane.Path, now mono.Time) {
+	t.FailOver(to, false, now, now)
+	pathStateOf(t).skipped = true
 }
 
 // failOver is FailOver for a primary. The tunnels that it has replaced may have data on the old path too.
 func (n *Paths) failOver(t *hostmap.Tunnel, to plane.Path, delivers bool, since, now mono.Time) {
+	t.Fence(n.fences.byPeer[t.Peer.Addr] != nil, now)
 	for _, spare := range t.Peer.Tunnels() {
 		if spare != t && pathStateOf(spare).wasPrimary && spare.Path() != to && (to.Relay == nil || !n.mesh.HasEntries(spare)) {
-			n.refuseStragglers(spare, to, now)
+			n.bringAlong(spare, to, now)
 		}
 	}
 	t.FailOver(to, delivers, since, now)
+	pathStateOf(t).forced = true
+	n.raiseFence(t, now)
 }
 
 // Move takes a tunnel to a path that its monitor has not chosen.
@@ -127,12 +146,16 @@ func (n *Paths) Move(t *hostmap.Tunnel, to plane.Path, mode hostmap.MoveMode, no
 		t.SetPath(to)
 		return
 	}
+	n.move(t, to, mode, now)
+	monitor.Roamed(to)
+}
+
+func (n *Paths) move(t *hostmap.Tunnel, to plane.Path, mode hostmap.MoveMode, now mono.Time) {
 	if mode == hostmap.AfterDrain {
 		n.Drain(t, now)
 	}
 	if mode != hostmap.Immediate && drainOf(t.Peer).tunnel == nil && to != t.Path() {
-		n.failOver(t, to, true, monitor.Proven(), now)
+		n.failOver(t, to, true, pathStateOf(t).monitor.Proven(), now)
 	}
 	t.SetPath(to)
-	monitor.Roamed(to)
 }

@@ -1,12 +1,13 @@
 // Package nebula does for a tunnel with Nebula what a Laneway peer would do or report by itself.
 //
-//	Paths   keeps it on a path that works, by driving a compat.Monitor, and keeps its data in order across a move
+//	Paths   keeps it on a path that works, by driving a compat.Monitor, and keeps its data in order across a move or a change of tunnel
 //	Prober  tries a better path without making Nebula take it
 //	Closer  repeats the close of an old tunnel until Nebula has it, after a crash too
 package nebula
 
 import (
 	"cmp"
+	"net/netip"
 	"time"
 
 	"laneway/internal/compat"
@@ -38,6 +39,10 @@ type pathState struct {
 	spare   compat.Spare
 	// wasPrimary says that the tunnel has had a monitor, and so may have data on its path.
 	wasPrimary bool
+	// forced says that its last move was, and that its path has not been proved since. skipped says that it has made such a move as a spare.
+	forced, skipped bool
+	// fenceLabel marks the tests that follow its replacement, and returnLabel, unless 0, one that is to prove Nebula's return to it.
+	fenceLabel, returnLabel wire.Label
 }
 
 func pathStateOf(t *hostmap.Tunnel) *pathState { return hostmap.StateOf[pathState](t) }
@@ -53,11 +58,13 @@ type Paths struct {
 	// silent holds the tunnels whose peers have stopped answering, and failed is when a path was last found dead.
 	silent map[*hostmap.Tunnel]bool
 	failed mono.Time
+	fences fences
 }
 
 // NewPaths returns a controller with no tunnels.
-func NewPaths(env hostmap.Env, mesh Mesh) *Paths {
+func NewPaths(env hostmap.Env, mesh Mesh, record *SealedCloses) *Paths {
 	n := &Paths{Env: env, mesh: mesh, byPrefix: map[wire.Index]*hostmap.Tunnel{}, silent: map[*hostmap.Tunnel]bool{}}
+	n.fences = fences{byPeer: map[netip.Addr]*fence{}, byIndex: map[wire.Index]*fence{}, record: record}
 	n.revalidation = env.Timers.New(n.revalidate)
 	return n
 }
@@ -75,15 +82,17 @@ func (n *Paths) Start(t *hostmap.Tunnel, now mono.Time) {
 	if t.Retried > 0 {
 		s.monitor.Waited(t.Retried, now)
 	}
-	s.wasPrimary = true
+	s.wasPrimary, s.skipped = true, false
 	t.ExpectProbes(s.prefix)
 	s.step = n.Timers.New(func(now mono.Time) { n.step(t, now) })
 	t.SetDrain(t.RTT)
+	n.raiseFence(t, now)
 	n.step(t, now)
 }
 
 // Stop ends a tunnel's monitor and its drain.
 func (n *Paths) Stop(t *hostmap.Tunnel, now mono.Time) {
+	n.rememberEnded(t, now)
 	n.release(t)
 	if drainOf(t.Peer).tunnel == t {
 		n.drained(t.Peer, now)
@@ -114,10 +123,12 @@ func (n *Paths) release(t *hostmap.Tunnel) {
 	s.monitor = nil
 }
 
-// Handle wakes a monitor that waits for data.
+// Handle wakes a monitor that waits for data, or finds out whether the peer has gone back to a tunnel.
 func (n *Paths) Handle(t *hostmap.Tunnel, e plane.Event, now mono.Time) {
 	if e.Kind == plane.EventActive && pathStateOf(t).monitor != nil {
 		n.step(t, now)
+	} else if e.Kind == plane.EventReturned {
+		n.testReturn(t, now)
 	}
 }
 
@@ -141,6 +152,7 @@ func (n *Paths) step(t *hostmap.Tunnel, now mono.Time) {
 		ManySilent: len(n.silent) > hostmap.Few, Crowded: len(n.silent) > hostmap.Few && now.Sub(n.failed) > revalidationRest, DeadPaths: n.failed != 0 && now.Sub(n.failed) < widenAfterFailure,
 	}
 	plan := s.monitor.Step(view, now)
+	t.SetUnproved(view.DataSpoke > s.monitor.Proven())
 	if delete(n.silent, t); s.monitor.Silent() {
 		n.silent[t] = true
 	}
@@ -158,8 +170,7 @@ func (n *Paths) step(t *hostmap.Tunnel, now mono.Time) {
 func (n *Paths) act(t *hostmap.Tunnel, a compat.Action, now mono.Time) {
 	switch a.Kind {
 	case compat.Test:
-		n.Out.Count.Tx.TestRequest++
-		t.SendOn(a.Route, wire.TypeTest, wire.SubtypeTestRequest, a.Label.Body(), now)
+		n.test(t, a.Route, a.Label, now)
 	case compat.Probe:
 		sendProbe(n.Env, a.Route, a.Index, a.Size, now)
 	case compat.Drain:
@@ -171,8 +182,7 @@ func (n *Paths) act(t *hostmap.Tunnel, a compat.Action, now mono.Time) {
 		t.SetDrain(a.Wait)
 		// Not by Move, which would tell the monitor that its plan has been overruled.
 		if a.Kind == compat.Move {
-			n.Drain(t, now)
-			t.SetPath(a.Route)
+			n.move(t, a.Route, hostmap.AfterDrain, now)
 		} else {
 			n.failOver(t, a.Route, a.Delivers, a.Since, now)
 		}
@@ -185,6 +195,7 @@ func (n *Paths) act(t *hostmap.Tunnel, a compat.Action, now mono.Time) {
 	case compat.Overdue:
 		n.mesh.Verify(t, hostmap.Unreachable, now)
 	case compat.Proved:
+		pathStateOf(t).forced = false
 		t.SetDrain(a.Wait)
 		t.RepeatTail(pathStateOf(t).monitor.Proven().Add(-compat.AckDelay), now)
 		n.leadSpares(t, now)
@@ -199,6 +210,7 @@ func (n *Paths) ProbeAnswered(index wire.Index, now mono.Time) {
 		pathStateOf(t).monitor.ProbeAnswered(index, n.Budget, now)
 		n.step(t, now)
 	}
+	n.refused(index, now)
 	for _, t := range n.Table.WithRemoteIndex(index) {
 		if t == drainOf(t.Peer).tunnel && !t.Primary() { // the peer has dropped it, and refuses its stragglers
 			n.drained(t.Peer, now)
@@ -209,14 +221,16 @@ func (n *Paths) ProbeAnswered(index wire.Index, now mono.Time) {
 // Replied takes a test reply.
 func (n *Paths) Replied(t *hostmap.Tunnel, e plane.Event, now mono.Time) {
 	label, from := wire.LabelOf(e.Body), e.From
-	if s, d := pathStateOf(t), drainOf(t.Peer); label >= hostmap.FirstDrainLabel {
-		if d.tunnel == t && d.label == label {
-			n.drained(t.Peer, now)
-		}
-	} else if s.monitor != nil {
+	n.fenceReplied(t, label, now)
+	returnReplied(t, label, e.Header.Counter)
+	switch s, d := pathStateOf(t), drainOf(t.Peer); {
+	case d.tunnel == t && d.label == label:
+		n.forget(t.Peer.Addr, d.follows, now)
+		n.drained(t.Peer, now)
+	case s.monitor != nil && label < hostmap.FirstDrainLabel:
 		s.monitor.Replied(label, e.Header.Counter, from, now)
 		n.step(t, now)
-	} else if from.Port == t.Path().Port {
+	case s.monitor == nil && from.Port == t.Path().Port:
 		s.spare.Settled()
 	}
 }

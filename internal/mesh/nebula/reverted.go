@@ -6,6 +6,7 @@ import (
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
+	"laneway/internal/wire"
 )
 
 // settleTime is how long a tunnel must have had no data, before packets for a lost one are taken to be in its place.
@@ -24,4 +25,20 @@ func (n *Paths) Reverted(from plane.Path, now mono.Time) (left []*hostmap.Tunnel
 		}
 	}
 	return left
+}
+
+// testReturn takes an EventReturned. The stragglers may include replies to a fence's tests, so this one has another label.
+func (n *Paths) testReturn(t *hostmap.Tunnel, now mono.Time) {
+	s := pathStateOf(t)
+	if s.returnLabel = n.SpareLabel(t.Peer); !t.Primary() {
+		s.returnLabel = otherLabel(s.fenceLabel)
+	}
+	n.test(t, t.Guide().Path(), s.returnLabel, now)
+}
+
+func returnReplied(t *hostmap.Tunnel, label wire.Label, counter uint64) {
+	if s := pathStateOf(t); label != 0 && label == s.returnLabel {
+		s.returnLabel = 0
+		t.ProveReturn(counter)
+	}
 }

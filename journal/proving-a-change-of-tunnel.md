@@ -1,0 +1,49 @@
+# Proving a change of tunnel with a Nebula
+
+## The problem
+
+A Nebula's tunnels share no counter, so nothing orders one's data against another's. Each earlier fix decided by age when the old tunnel's data must be gone, and a paused relay outlasts any age.
+
+| Rule | What broke it |
+|---|---|
+| Data on an older tunnel over 1 s after the change is a return | [A pause of 3 s](bugs/paused-relay-reorders-from-nebula.md) |
+| Nebula is made to refuse a tunnel's stragglers if it had data in the last 5 s, or for the skip 2.5 s | [A pause of 12 s](bugs/change-of-tunnel-reorders-at-nebula.md) |
+| One test makes it refuse them | [Its loss](bugs/straggler-on-a-replaced-tunnel.md) |
+| A closed tunnel needs care only on a pool port | A close through the slower of two relays |
+
+A *way* is a direct path or a relay. Each keeps its own order, so only data on different ways is in doubt.
+
+## To a Nebula
+
+`mesh/nebula/fence.go` remembers each former primary whose data is not known to have arrived, with its way. One that has ended leaves only its close, which is also on disk for the next daemon.
+It is forgotten when a later test on that way is answered. If the primary takes another way first, data waits at the gate. Meanwhile that way is sent four tests above the old window, or four closes, in each round.
+
+| What ends the wait | Why |
+|---|---|
+| The old tunnel's reply, or a recv_error for it | That is the proof |
+| Two answers on the primary, each behind a round | The reply may take the dead relay, and no recv_error passes one. Twelve copies are then ahead of the data, all of which a loss of 30% takes once in two million times |
+| Six rounds with no answer, in about 2 s | Only the way back may be dead |
+
+## From a Nebula
+
+Data on a tunnel that Nebula has left, by another way than the top tunnel's, takes the top rank only above the counter of a test's reply. That test must have left after the top tunnel's latest data came.
+
+| Option | Outcome |
+|---|---|
+| Never believe a relay that was left for silence | By reading: Nebula does go back to it, and would be muted until its next check |
+| Believe it if it lasts 100 ms while the top tunnel is silent | By reasoning: a sparse flow is that silent |
+| One proof for each replaced tunnel, from the reply to its drain or fence | Built. One pause of three still reordered 75 datagrams. A trace showed 1.11.1 going round three open tunnels, so that the stalled one was not the older |
+| A proof that any later data on the top tunnel makes void | Chosen |
+
+A new tunnel on another way also waits for what the old one may have in flight: about its round trip. A flat 100 ms for direct paths stalled an older test for that long.
+
+## Cost
+
+A new tunnel that follows unproved data on another way begins one round trip later, or two through a relay. A Nebula that goes back by another way loses a round trip of data, or a sparse flow's first packet.
+The closes of a peer that has gone are kept for 10 minutes or more, in about 300 bytes and with no timer.
+
+## What is left
+
+- An upgrade forgets former tunnels, after one round for any that a drain was waiting for.
+- What an unanswered drain has sealed for the new tunnel follows the first round at once.
+- [Two cases on one way](bugs/closed-tunnel-takes-the-top-rank.md#what-is-left) put the same datagrams on the wire as a sender that is in order.
