@@ -38,6 +38,27 @@ func (m *machine) runCloudInit(userData string) {
 		cloud-init init --local; cloud-init init; cloud-init single --name runcmd; cloud-init single --name scripts-user`)
 }
 
+func TestAdoptionOfAHostThatCameFromNebula(t *testing.T) {
+	t.Parallel()
+	l := lab.ForTest(t, lab.Options{Hosts: 1})
+	m := boot(t, l, l.Hosts[0])
+	m.run("laneway init --dir /var/lib/laneway-fleet north --lighthouse " + m.Underlay4().String() + `
+		install -D -m 640 -g laneway /var/lib/laneway-fleet/north.yml /etc/nebula/config.yml
+		systemctl start laneway-fleet; laneway fleet token >/token`)
+	refuses := func(why, script string) {
+		t.Helper()
+		if said, err := m.try(script); err == nil || !strings.Contains(said, why) {
+			t.Fatalf("%s: %v\n%s", script, err, said)
+		}
+	}
+	const fromFile = "runs from the file /etc/nebula/config.yml"
+	refuses(fromFile, "echo LANEWAY_CONFIG=/etc/nebula/config.yml >/etc/default/laneway; laneway join /token")
+	refuses(fromFile, "systemctl start laneway; laneway join /token --dir /etc/nebula")
+	refuses("restart it", `echo 'LANEWAY_CONFIG="/etc/nebula/"' >/etc/default/laneway; laneway join /token`)
+	m.run("systemctl restart laneway; laneway join /token; laneway reload; test ! -e /etc/laneway/config.yml")
+	m.await("laneway fleet status | grep '^1 of 1 host online'")
+}
+
 func TestFleetPage(t *testing.T) {
 	t.Parallel()
 	l := lab.ForTest(t, lab.Options{Hosts: 3})

@@ -17,10 +17,8 @@ const maxListed = 10
 // nebulaSocket matches the usual paths of local_api. Under a unit that was written for Nebula, ours is beside them.
 var nebulaSocket = regexp.MustCompile(`/nebula/(ctl|info)\.sock$`)
 
-// Find returns the socket of the one daemon running from dirs or, of several,
-// the one in the caller's network namespace.
-func Find(dirs []string) (string, error) {
-	var live, near, closed []string
+// socketsIn lists the control sockets in dirs, and the directories that are closed to this user.
+func socketsIn(dirs []string) (sockets, closed []string) {
 	for _, dir := range slices.Compact(slices.Sorted(slices.Values(dirs))) {
 		if plantable(dir) {
 			continue
@@ -31,15 +29,39 @@ func Find(dirs []string) (string, error) {
 		}
 		for _, entry := range entries {
 			path := filepath.Join(dir, entry.Name())
-			if entry.Type() != fs.ModeSocket || nebulaSocket.MatchString(path) {
-				continue
+			if entry.Type() == fs.ModeSocket && !nebulaSocket.MatchString(path) {
+				sockets = append(sockets, path)
 			}
-			pid, ok := probe(path)
-			if !ok {
-				continue
-			}
-			live = append(live, path)
-			if sameNetwork(pid) {
+		}
+	}
+	return sockets, closed
+}
+
+// Daemons returns the process IDs of those that run from dirs, in the caller's network namespace.
+func Daemons(dirs []string) (pids []int) {
+	sockets, _ := socketsIn(dirs)
+	for _, path := range sockets {
+		if pid, ok := DaemonAt(path); ok {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+// DaemonAt returns the process that holds a socket, if one in the caller's network namespace does.
+func DaemonAt(socket string) (pid int, ok bool) {
+	pid, live := probe(socket)
+	return pid, live && sameNetwork(pid)
+}
+
+// Find returns the socket of the one daemon running from dirs or, of several,
+// the one in the caller's network namespace.
+func Find(dirs []string) (string, error) {
+	var live, near []string
+	sockets, closed := socketsIn(dirs)
+	for _, path := range sockets {
+		if pid, ok := probe(path); ok {
+			if live = append(live, path); sameNetwork(pid) {
 				near = append(near, path)
 			}
 		}

@@ -14,8 +14,8 @@ import (
 
 const (
 	// MaxSize bounds each file that is read, and all the YAML files together.
-	// It leaves room for a blocklist of 50,000 fingerprints.
-	MaxSize = 4 << 20
+	// It leaves room for a blocklist of 50,000 fingerprints, beside the largest policy of a fleet as PEM.
+	MaxSize = 10 << 20
 
 	// maxEntries bounds the walk of a directory, in case -config names the wrong one.
 	maxEntries = 10_000

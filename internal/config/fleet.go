@@ -1,7 +1,6 @@
 package config
 
 import (
-	"errors"
 	"maps"
 	"net"
 	"net/netip"
@@ -17,12 +16,6 @@ type Fleet struct {
 	// AdmitUnconfirmed lets a host that reaches neither the authority nor a confirmed lighthouse admit peers 10 s after its start. It
 	// is off as one of them may have been revoked. It is for a site that must come up alone: see journal/starting-gate.md.
 	AdmitUnconfirmed bool
-}
-
-// NamesNoHost reports whether Load has failed because no file names a host's credentials.
-func NamesNoHost(err error) bool {
-	first, _ := errors.AsType[Problem](err)
-	return errors.Is(err, errNoFiles) || first.Line == 0 && first.Key == "pki.ca"
 }
 
 // SharedRules is the file that "laneway fleet policy" publishes. It gives hosts by name or by overlay address.

@@ -242,7 +242,7 @@ func TestHostileFilesAreRefused(t *testing.T) {
 			t.Errorf("%.30q: error = %v, want %q", text, err, want)
 		}
 	}
-	if _, err := Load("/dev/zero"); err == nil || !strings.Contains(err.Error(), "larger than 4 MiB") {
+	if _, err := Load("/dev/zero"); err == nil || !strings.Contains(err.Error(), "larger than 10 MiB") {
 		t.Errorf("endless file: error = %v", err)
 	}
 	var unknown strings.Builder

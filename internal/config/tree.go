@@ -16,7 +16,7 @@ import (
 // Aliases let a small file stand for a huge tree, so the tree has limits of its own.
 const (
 	maxNodes = 300_000
-	maxText  = 2 * MaxSize
+	maxText  = MaxSize
 	maxDepth = 32
 )
 

@@ -11,6 +11,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/mono"
+	"laneway/internal/pki"
 	"laneway/internal/statedir"
 )
 
@@ -60,7 +61,8 @@ func (e *edge) storeBlocklists(lists config.FolderBlocklists, log *slog.Logger) 
 
 // warnOfUnblocked tells of entries that the blocklist has lost, as when an older file has replaced a newer.
 func (l *loaded) warnOfUnblocked(before []string) {
-	kept := slices.Sorted(slices.Values(l.file.Config.PKI.Blocklist))
+	_, inForce := l.member.apply(l.file.Config, pki.Material{Blocklist: l.file.Config.PKI.Blocklist})
+	kept := slices.Sorted(slices.Values(inForce.Blocklist))
 	lost := slices.DeleteFunc(slices.Clone(before), func(fingerprint string) bool {
 		_, found := slices.BinarySearch(kept, fingerprint)
 		return found

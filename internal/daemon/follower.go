@@ -91,6 +91,11 @@ func (f *follower) InForce() (*agent.State, *config.Config, *pki.Identity) {
 	return c.member.state, c.cfg, c.id
 }
 
+func (f *follower) Own() *policy.Own {
+	m := f.current.Load().member
+	return m.state.Policy.OwnOf(m.own, m.material.CAs)
+}
+
 func (f *follower) Change(ctx context.Context, change func(enforce func(*agent.State) error)) {
 	select {
 	case f.changing <- struct{}{}:

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -180,8 +179,7 @@ func (f *fleet) publish(head int64, reissued ...*store.Host) error {
 	if err != nil {
 		return err
 	}
-	f.say("Policy %d is in force on %d of %s.", serial, tally.Confirmed,
-		units.Count(tally.Confirmed+len(slices.Concat(tally.Online, tally.Offline, tally.NotJoined)), "host"))
+	f.say("Policy %d is in force on %d of %s.", serial, tally.Confirmed, units.Count(tally.Confirmed+tally.Left(), "host"))
 	f.nameTheRest(tally, maxNamed)
 	return unconfirmed
 }
@@ -200,12 +198,19 @@ func (f *fleet) nameTheRest(t admin.Tally, limit int) {
 	}{
 		{t.Online, "Online, but yet to confirm it (see 'laneway fleet status')"},
 		{t.Offline, "Not connected, and will get it from a lighthouse or the authority"},
+		{t.Unsure, "Not connected, and not covered without 'laneway fleet export' if it runs Nebula, or has not reloaded since its join"},
 		{t.NotJoined, "Not joined, and not covered without 'laneway fleet export'"},
 	} {
-		if more := len(rest.names) - limit; more > 0 {
-			f.say("%s: %s and %d more.", rest.what, strings.Join(rest.names[:limit], ", "), more)
-		} else if len(rest.names) > 0 {
-			f.say("%s: %s.", rest.what, strings.Join(rest.names, ", "))
+		if len(rest.names) > 0 {
+			f.say("%s: %s.", rest.what, someOf(rest.names, limit))
 		}
 	}
+}
+
+// someOf lists up to limit of some names.
+func someOf(names []string, limit int) string {
+	if more := len(names) - limit; more > 0 {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:limit], ", "), more)
+	}
+	return strings.Join(names, ", ")
 }

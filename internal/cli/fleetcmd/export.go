@@ -1,131 +1,150 @@
 package fleetcmd
 
 import (
+	"cmp"
 	"fmt"
-	"net/netip"
+	"path/filepath"
+	"slices"
 
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
-	"go.yaml.in/yaml/v3"
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
 )
 
-// exported is the part of a Nebula host's configuration that the fleet decides.
-type exported struct {
-	PKI struct {
-		CA        string   `yaml:"ca"`
-		Cert      string   `yaml:"cert,omitempty"`
-		Blocklist []string `yaml:"blocklist"`
-		// Without DisconnectInvalid, Nebula 1.6 keeps its tunnel to a revoked host.
-		DisconnectInvalid bool `yaml:"disconnect_invalid"`
-	} `yaml:"pki"`
-	StaticHosts map[netip.Addr][]config.HostPort `yaml:"static_host_map,omitempty"`
-	Lighthouse  struct {
-		Hosts []netip.Addr `yaml:"hosts,omitempty"`
-	} `yaml:"lighthouse,omitempty"`
-	Relay struct {
-		Relays  []netip.Addr `yaml:"relays,omitempty"`
-		AmRelay bool         `yaml:"am_relay,omitempty"`
-	} `yaml:"relay,omitempty"`
-	Firewall struct {
-		Inbound  []exportedRule `yaml:"inbound,omitempty"`
-		Outbound []exportedRule `yaml:"outbound,omitempty"`
-	} `yaml:"firewall,omitempty"`
-}
-
-type exportedRule struct {
-	Proto     string   `yaml:"proto"`
-	Port      string   `yaml:"port"`
-	Host      string   `yaml:"host,omitempty"`
-	Groups    []string `yaml:"groups,omitempty,flow"`
-	CIDR      string   `yaml:"cidr,omitempty"`
-	LocalCIDR string   `yaml:"local_cidr,omitempty"`
-	CAName    string   `yaml:"ca_name,omitempty"`
-	CASha     string   `yaml:"ca_sha,omitempty"`
+type exportOptions struct {
+	config string
+	force  bool
 }
 
 func exportCommand() *cobra.Command {
-	return &cobra.Command{
+	var o exportOptions
+	cmd := &cobra.Command{
 		Use:   "export [NAME]",
 		Short: "Print the policy as a file, for a host that cannot join",
 		Long: `Print the trusted CAs and the blocklist, for a host that runs Nebula. With its NAME, also print its lighthouses,
-its shared rules and its certificate, renewed if that is past half its life or the CA has changed.
+its roles, its shared rules and its certificate, renewed if that is past half its life or the CA has changed.
 
 Put the file in the directory that the host's -config names, under a name that sorts after the others, and reload.
-It holds no private key.`,
+It holds no private key. Once the fleet has had a second CA, its CAs replace the host's pki.ca.
+
+The file allows for these settings of the host's own: other CAs in pki.ca, rules with ca_sha, listen.port,
+relay.use_relays, fleet.shared_rules and firewall.default_local_cidr_any. A host that has joined reports them.
+For another, give them once with --config.`,
 		Example: "  laneway fleet export old-1 >fleet.yml && scp fleet.yml old-1:/etc/nebula/",
 		Args:    arguments(0, 1, "one host's name or overlay address at most"),
-		RunE:    onFleet(export),
+		RunE:    onFleet(o.run),
 	}
+	cmd.Flags().StringVar(&o.config, "config", "", "the `PATH` of a copy of the host's own settings, which need no key")
+	cmd.Flags().BoolVar(&o.force, "force", false, "with no NAME, even though some hosts need the file that has their certificate")
+	return cmd
 }
 
-func export(f *fleet, args []string) error {
-	var certs []cert.Certificate
+func (o *exportOptions) run(f *fleet, args []string) (err error) {
 	if err := f.importDirectory(); err != nil {
 		return err
 	}
+	var e *exported
 	if len(args) == 1 {
-		keys, _, err := f.keys()
-		if err != nil {
-			return err
-		}
-		host, err := f.Current(f.ctx, keys, args[0])
-		if err != nil {
-			return err
-		}
-		if certs, err = host.Certs(); err != nil {
-			return err
-		}
+		e, err = o.forHost(f, args[0])
+	} else {
+		e, err = o.forAnyHost(f)
 	}
-	p, err := f.Newest(f.ctx)
 	if err != nil {
 		return err
 	}
-	text, err := yaml.Marshal(exportFor(p, certs))
-	if err == nil {
-		_, err = fmt.Fprintf(f.Cmd.OutOrStdout(), "# Policy %d of the fleet, from 'laneway fleet export'.\n%s", p.Serial, text)
+	for _, caveat := range e.caveats {
+		say(f.Cmd.ErrOrStderr(), "# warning: %s", caveat) // a comment, in case both streams go to the file
+	}
+	return e.write(f.Cmd.OutOrStdout())
+}
+
+func (o *exportOptions) forAnyHost(f *fleet) (*exported, error) {
+	if o.config != "" {
+		return nil, fmt.Errorf("--config needs the name of the host that %s is from", o.config)
+	}
+	p, err := f.Newest(f.ctx)
+	if err == nil && !o.force {
+		err = f.checkNoneLivesOnExports()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return exportFor(p, nil, nil)
+}
+
+func (f *fleet) checkNoneLivesOnExports() error {
+	records, err := f.Records()
+	if err != nil {
+		return err
+	}
+	names, err := f.LivingOnExports(f.ctx, slices.Concat(append(records.InUse, records.All)...))
+	if len(names) > 0 {
+		err = fmt.Errorf("a file with no certificate would cut off the hosts that have theirs from an export: %s. "+
+			"Export each by its name, and pass --force for the file that the others get", someOf(names, maxNamed))
 	}
 	return err
 }
 
-// exportFor returns what the policy would add to an empty configuration of the host that has certs, or of any host if there are none.
-func exportFor(p *policy.Signed, certs []cert.Certificate) (e exported) {
-	cfg, trust := p.Apply(config.Default(), pki.Material{Certs: certs})
-	e.PKI.CA, e.PKI.Cert, e.PKI.Blocklist, e.PKI.DisconnectInvalid = p.CAs, pki.EncodeCerts(certs...), trust.Blocklist, true
-	if len(certs) > 0 {
-		e.StaticHosts = map[netip.Addr][]config.HostPort{}
-		for _, h := range cfg.StaticHosts {
-			e.StaticHosts[h.Addr] = h.Remotes
-		}
-		e.Lighthouse.Hosts, e.Relay.Relays, e.Relay.AmRelay = cfg.Lighthouse.Hosts, cfg.Relay.Relays, cfg.Relay.AmRelay
-		e.Firewall.Inbound, e.Firewall.Outbound = exportRules(cfg.Firewall.Inbound), exportRules(cfg.Firewall.Outbound)
+func (o *exportOptions) forHost(f *fleet, name string) (*exported, error) {
+	keys, _, err := f.keys()
+	if err != nil {
+		return nil, err
 	}
-	return e
+	h, err := f.Current(f.ctx, keys, name)
+	if err != nil {
+		return nil, err
+	}
+	certs, certsErr := h.Certs()
+	p, err := f.Newest(f.ctx)
+	if err := cmp.Or(certsErr, err); err != nil {
+		return nil, err
+	}
+	own, err := o.ownSettings(f, h, p)
+	if err != nil {
+		return nil, err
+	}
+	e, err := exportFor(p, certs, own)
+	if err == nil && own == nil && h.Membership != nil {
+		e.caveats = append(e.caveats, "the host has not reported its own settings: if it has fleet.shared_rules: false or other CAs, give those with --config")
+	}
+	return e, err
 }
 
-func exportRules(rules []config.Rule) (all []exportedRule) {
-	protos := map[config.Proto]string{config.ProtoAny: "any", config.ProtoICMP: "icmp", config.ProtoTCP: "tcp", config.ProtoUDP: "udp"}
-	for _, r := range rules {
-		e := exportedRule{Proto: protos[r.Proto], Port: "any", Host: r.Host, Groups: r.Groups, CAName: r.CAName, CASha: r.CASha}
-		if r.Fragment {
-			e.Port = "fragment"
-		} else if !r.Ports.Any() {
-			e.Port = fmt.Sprintf("%d-%d", r.Ports.First, r.Ports.Last)
+// ownSettings returns nil if they are not known.
+func (o *exportOptions) ownSettings(f *fleet, h *store.Host, p *policy.Signed) (own *policy.Own, err error) {
+	if o.config != "" {
+		if own, err = readOwn(o.config, p); err != nil {
+			return nil, fmt.Errorf("--config: %w", err)
 		}
-		if r.CIDR.IsValid() {
-			e.CIDR = r.CIDR.String()
-		} else if r.Host == "" && len(r.Groups) == 0 {
-			e.Host = "any"
-		}
-		if r.AnyLocal {
-			e.LocalCIDR = "any"
-		} else if r.LocalCIDR.IsValid() {
-			e.LocalCIDR = r.LocalCIDR.String()
-		}
-		all = append(all, e)
 	}
-	return all
+	if own, err = f.NoteExport(f.ctx, h.ID, own); own == nil && filepath.IsLocal(h.Current.Name) {
+		own, _ = readOwn(f.File(h.Current.Name+".yml"), p) // which only a host from "init" has
+	}
+	return own, err
+}
+
+func readOwn(path string, p *policy.Signed) (*policy.Own, error) {
+	files, err := config.ReadDraft(path)
+	if err != nil {
+		return nil, err
+	}
+	if files = withoutExports(files); len(files.Files) == 0 {
+		return nil, fmt.Errorf("%s has no YAML but for exports", path)
+	}
+	f, err := files.LoadPart()
+	if err != nil {
+		return nil, err
+	}
+	m, err := pki.Read(config.PKI{CA: f.Config.PKI.CA}) // which goes on to fail for want of a certificate
+	if f.Config.PKI.CA != "" && len(m.CAs) == 0 {
+		return nil, f.Locate(err)
+	}
+	if i := slices.IndexFunc(m.CAs, func(c cert.Certificate) bool { return !c.IsCA() }); i >= 0 {
+		return nil, f.Problem("pki.ca", "%q is not a CA", m.CAs[i].Name())
+	}
+	return p.OwnOf(f.Config, m.CAs), nil
 }

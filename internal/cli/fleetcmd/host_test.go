@@ -14,6 +14,7 @@ import (
 	"laneway/internal/config"
 	"laneway/internal/fleet/agent"
 	"laneway/internal/fleet/gossip"
+	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/pki"
 	"laneway/internal/statedir"
@@ -141,6 +142,8 @@ func (h *host) InForce() (*agent.State, *config.Config, *pki.Identity) {
 	c := h.current.Load()
 	return c.state, c.cfg, c.id
 }
+
+func (h *host) Own() *policy.Own { return h.current.Load().state.Policy.OwnOf(h.own, h.material.CAs) }
 
 // writers bounds the threads and files of the hosts that write their state at once.
 var writers = make(chan struct{}, 64)

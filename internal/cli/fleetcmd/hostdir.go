@@ -1,17 +1,23 @@
 package fleetcmd
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"os/user"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strconv"
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/api"
 	"laneway/internal/cli/certcmd"
 	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
@@ -20,9 +26,8 @@ import (
 )
 
 const (
-	// defaultHostDir is what the package's laneway.service runs from, as serviceGroup.
-	defaultHostDir = "/etc/laneway"
-	serviceGroup   = "laneway"
+	// serviceGroup is what the package's laneway.service runs as.
+	serviceGroup = "laneway"
 
 	configFile = "config.yml"
 	memberFile = "fleet.yml"
@@ -30,34 +35,36 @@ const (
 	pendingKey = "join.key"
 )
 
-const memberText = `# Written by 'laneway join'. This is the policy that the host joined under, and it pins the fleet's key.
-# The daemon keeps later ones, and its renewed certificates, in its state directory.
-fleet:
-  policy: |
-    %s
-`
+// These take the place of what the authority has yet to send.
+const (
+	standInPolicy = "to come"
+	standInConfig = "pki: {ca: to come, cert: to come, key: to come}"
+)
 
 // hostDir is the configuration directory of a host that joins.
 type hostDir struct {
-	path string
-	lock *os.File
+	path    string
+	lock    *os.File
+	daemons daemonPaths
+	files   config.Draft
+	cfg     *config.Config // from those files
 	// own has the Certs of a host that is in the network already, and the Key of any host once needKey has returned.
 	own     pki.Material
-	mark    uint32
 	madeKey bool
 }
 
-func openHostDir(path string) (_ *hostDir, err error) {
-	d := &hostDir{path: filepath.Clean(path)}
+// openHostDir makes every check that needs no authority, so that no token is spent on a host that could not follow the fleet.
+func openHostDir(path string, daemons daemonPaths) (_ *hostDir, err error) {
+	d := &hostDir{path: filepath.Clean(path), daemons: daemons}
 	if err := os.MkdirAll(path, 0o755); err != nil {
 		return nil, err
 	}
 	if d.lock, err = safefile.Lock(path); err != nil {
 		return nil, err
 	}
-	if err := d.read(); err != nil {
+	if err := d.check(); err != nil {
 		d.close()
-		return nil, fmt.Errorf("%s has a configuration that does not load, so correct or remove it: %w", path, err)
+		return nil, err
 	}
 	return d, nil
 }
@@ -68,18 +75,86 @@ func (d *hostDir) file(name string) string { return filepath.Join(d.path, name) 
 
 func (d *hostDir) adopted() bool { return len(d.own.Certs) > 0 }
 
-// read takes the credentials of an existing configuration. Files that name none, such as an image's tuning, await ours.
-func (d *hostDir) read() error {
-	f, err := config.Load(d.path)
-	if err == nil {
-		d.mark = f.Config.Listen.SoMark
-		d.own, err = pki.Read(f.Config.PKI)
+func (d *hostDir) check() error {
+	if err := d.read(); err != nil {
+		return fmt.Errorf("%s has a configuration that does not load, so correct or remove it: %w", d.path, err)
+	}
+	if pid, ok := api.DaemonAt(d.cfg.Control.Socket); ok {
+		d.daemons.running = append(d.daemons.running, configsOf([]int{pid})...)
+	}
+	if err := d.daemons.checkReads(d.path); err != nil {
 		return err
 	}
-	if _, missing := os.Lstat(d.file(configFile)); missing != nil && config.NamesNoHost(err) {
-		return nil
+	_, _, err := d.joined(standInPolicy, []byte(standInConfig))
+	return err
+}
+
+// read takes the credentials of an existing configuration. Files that name none, such as an image's tuning, await ours.
+func (d *hostDir) read() (err error) {
+	if d.files, err = config.ReadDraft(d.path); err != nil {
+		return err
+	}
+	f, err := d.files.LoadPart()
+	if err != nil {
+		return err
+	}
+	d.cfg = f.Config
+	if _, missing := os.Lstat(d.file(configFile)); missing == nil || d.cfg.PKI.Key != "" {
+		if _, err = d.files.Load(); err == nil {
+			d.own, err = pki.Read(d.cfg.PKI)
+		}
+		return err
+	}
+	if f, err = withoutExports(d.files).LoadPart(); err == nil && f.Config.PKI.Cert != "" {
+		return f.Problem("pki.cert", "has no pki.key, and would not fit a new one")
 	}
 	return err
+}
+
+// joined returns the files as a join leaves them, and what a daemon makes of those. Only a new host gets hostConfig.
+func (d *hostDir) joined(pem string, hostConfig []byte) (next config.Draft, f *config.File, err error) {
+	next = config.Draft{Dir: d.path, Files: map[string][]byte{d.file(memberFile): nil}}
+	maps.Copy(next.Files, d.files.Files)
+	for path, text := range next.Files {
+		if next.Files[path], err = d.edit(path, text, pem); err != nil {
+			return next, nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if !d.adopted() {
+		next.Files[d.file(configFile)] = hostConfig
+	}
+	if f, err = next.Load(); err != nil {
+		return next, nil, fmt.Errorf("the daemon would refuse %s after a join: %w", d.path, err)
+	}
+	want := d.cfg.Fleet
+	if want.Policy = pem; !reflect.DeepEqual(f.Config.Fleet, want) {
+		return next, nil, f.Problem("fleet.policy", "cannot be replaced where it is: leave it to %s, in a section that is no alias", memberFile)
+	}
+	return next, f, nil
+}
+
+func (d *hostDir) edit(path string, text []byte, pem string) ([]byte, error) {
+	if path != d.file(memberFile) && !isExported(text) {
+		return text, nil
+	}
+	edited, err := editYAML(text, func(top section) {
+		if isWholeExport(text) {
+			top.dropExported()
+		}
+		if isExported(text) && !d.adopted() { // it is for an earlier key
+			top.find("pki").remove("ca", "cert")
+		}
+		if path == d.file(memberFile) {
+			top.pinPolicy(pem)
+		}
+	})
+	return exportHeader.ReplaceAllLiteral(edited, []byte(keptHeader)), err
+}
+
+// follows reports whether the host has joined the fleet with that key before.
+func (d *hostDir) follows(key policy.Key) bool {
+	pinned, err := policy.OpenPinned(d.cfg.Fleet.Policy)
+	return err == nil && pinned.Key == key
 }
 
 // needKey makes a new host's key, and has it on disk before the authority hears of it.
@@ -119,18 +194,24 @@ func (d *hostDir) refused(err error) error {
 
 // write stores the outcome of a join. The credentials come last, so no daemon can start with them and not follow the fleet.
 func (d *hostDir) write(certs []cert.Certificate, p *policy.Signed) error {
-	if err := safefile.Write(d.file(memberFile), fmt.Appendf(nil, memberText, certcmd.IndentPEM(p.PEM()))); err != nil {
+	hostConfig, err := certcmd.JoinedConfig(certs[0], d.own.Key, p)
+	if err != nil {
 		return err
 	}
-	if err := os.Chmod(d.file(memberFile), 0o644); err != nil { // it holds no secret, and the daemon may run as anyone
+	next, f, err := d.joined(p.PEM(), hostConfig)
+	if err != nil {
 		return err
 	}
 	if !d.adopted() {
-		text, err := certcmd.JoinedConfig(certs[0], d.own.Key, p)
-		if err != nil {
-			return err
+		if err := checkFitsFleet(f, certs[0], p); err != nil {
+			return fmt.Errorf("correct this, and then run the same command again: %w", err)
 		}
-		if err := safefile.Create(d.file(configFile), text); err != nil {
+	}
+	if err := d.writeEdited(next); err != nil {
+		return err
+	}
+	if !d.adopted() {
+		if err := safefile.Create(d.file(configFile), hostConfig); err != nil {
 			return err
 		}
 	}
@@ -143,13 +224,43 @@ func (d *hostDir) write(certs []cert.Certificate, p *policy.Signed) error {
 	return os.Remove(d.file(pendingKey))
 }
 
+// checkFitsFleet is for the files that a new host had beforehand.
+func checkFitsFleet(f *config.File, c cert.Certificate, p *policy.Signed) error {
+	if f.Config.Cipher != p.Rules.Cipher {
+		return f.Problem("cipher", "the fleet's shared rules say %s, and hosts with different ciphers cannot talk", p.Rules.Cipher)
+	}
+	_, err := f.CheckOverlay(c.Networks())
+	return err
+}
+
+// writeEdited begins with the policy, which takes the place of what the other files lose.
+func (d *hostDir) writeEdited(next config.Draft) error {
+	member := d.file(memberFile)
+	if err := safefile.Write(member, next.Files[member]); err != nil {
+		return err
+	}
+	if !bytes.Contains(next.Files[member], []byte("PRIVATE KEY")) { // the daemon may run as anyone
+		if err := os.Chmod(member, 0o644); err != nil {
+			return err
+		}
+	}
+	for path, text := range d.files.Files {
+		if path != member && !bytes.Equal(text, next.Files[path]) {
+			if err := safefile.Replace(path, next.Files[path]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // service returns the ID of the package's group, if its unit runs from this directory.
 func (d *hostDir) service() (gid int, ok bool) {
 	group, err := user.LookupGroup(serviceGroup)
 	if err == nil {
 		gid, err = strconv.Atoi(group.Gid)
 	}
-	return gid, err == nil && d.path == defaultHostDir
+	return gid, err == nil && samePlace(d.path, cmp.Or(d.daemons.unit, defaultHostDir))
 }
 
 func (d *hostDir) shareWithService() error {
@@ -164,7 +275,12 @@ func (d *hostDir) nextStep() string {
 	if _, ok := d.service(); ok {
 		start = "systemctl enable --now laneway"
 	}
-	if d.adopted() {
+	switch running := slices.ContainsFunc(d.daemons.running, func(path string) bool { return samePlace(path, d.path) }); {
+	case running && d.adopted():
+		return "The daemon follows the fleet once you have run: laneway reload"
+	case running:
+		return "The daemon still has its earlier key, so restart it."
+	case d.adopted():
 		return fmt.Sprintf("If the daemon runs from the directory %s, run 'laneway reload'. Otherwise start it with: %s", d.path, start)
 	}
 	return "Start the daemon with: " + start

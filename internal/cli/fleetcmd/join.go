@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/pki"
+	"laneway/internal/units"
 )
 
 const tokenVariable = "LANEWAY_TOKEN"
@@ -23,6 +26,7 @@ const tokenVariable = "LANEWAY_TOKEN"
 type joinOptions struct {
 	dir, name, tokenFile string
 	timeout              time.Duration
+	ownBlocklist         bool
 }
 
 // Join returns the join command.
@@ -35,7 +39,8 @@ func Join() *cobra.Command {
 configuration. The daemon then renews its certificate, and takes revocations and shared rules, by itself.
 
 If the directory has a configuration already, the host keeps that, with its name, address and groups,
-and gets only fleet.yml. Running this again does no harm, and uses the token once.
+and gets only fleet.policy, in fleet.yml. Of a file from 'laneway fleet export' it keeps the credentials.
+Running this again does no harm, and uses the token once.
 
 The token comes from 'laneway fleet token'. Other users can see a command's arguments, so on a shared
 machine give it with --token-file, or in ` + tokenVariable + `.`,
@@ -45,7 +50,8 @@ machine give it with --token-file, or in ` + tokenVariable + `.`,
 		RunE: o.run,
 	}
 	f := cmd.Flags()
-	f.StringVar(&o.dir, "dir", defaultHostDir, "where the configuration goes")
+	f.StringVar(&o.dir, "dir", "", "where the configuration goes (default the daemon's or its unit's, or else "+defaultHostDir+")")
+	f.BoolVar(&o.ownBlocklist, "own-blocklist", false, "join though the fleet lacks entries of this host's blocklist, which other hosts then ignore")
 	f.StringVar(&o.name, "name", "", "this host's name (default the token's, or else the hostname)")
 	f.StringVar(&o.tokenFile, "token-file", "", "read the token from this `PATH`, or from standard input for -")
 	f.DurationVar(&o.timeout, "timeout", 30*time.Second, "how long to keep trying while no authority answers")
@@ -67,17 +73,19 @@ func (o *joinOptions) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	dir, err := openHostDir(o.dir)
+	dir, err := o.openDir()
 	if err != nil {
 		return err
 	}
 	defer dir.close()
 
-	client := protocol.NewClient(&protocol.Dialer{Key: token.Key, Mark: dir.mark, Addresses: func() []config.HostPort { return token.Authorities }})
+	client := protocol.NewClient(&protocol.Dialer{Key: token.Key, Mark: dir.cfg.Listen.SoMark, Addresses: func() []config.HostPort { return token.Authorities }})
 	defer client.Close()
 	hostname, _, _ = strings.Cut(hostname, ".")
 	request := protocol.Join{Secret: token.Secret[:], Name: o.name, Hostname: hostname, Certificate: pki.EncodeCerts(dir.own.Certs...)}
-	update, err := o.persist(cmd, func(ctx context.Context) (*protocol.Update, error) { return ask(ctx, client, dir, request) })
+	update, err := o.persist(cmd, func(ctx context.Context) (*protocol.Update, error) {
+		return o.ask(ctx, client, token.Key, dir, request)
+	})
 	if protocol.IsFinal(err) {
 		return dir.refused(err)
 	} else if err != nil {
@@ -97,6 +105,16 @@ func (o *joinOptions) run(cmd *cobra.Command, args []string) error {
 	say(cmd.OutOrStdout(), "Joined as %s, at %s, with the groups %q.", certs[0].Name(), certs[0].Networks()[0].Addr(), certs[0].Groups())
 	say(cmd.OutOrStdout(), "%s", dir.nextStep())
 	return nil
+}
+
+func (o *joinOptions) openDir() (_ *hostDir, err error) {
+	daemons := findDaemonPaths()
+	if o.dir == "" {
+		if o.dir, err = daemons.choose(); err != nil {
+			return nil, err
+		}
+	}
+	return openHostDir(o.dir, daemons)
 }
 
 func (o *joinOptions) token(cmd *cobra.Command, args []string) (protocol.Token, error) {
@@ -129,7 +147,7 @@ func (o *joinOptions) token(cmd *cobra.Command, args []string) (protocol.Token, 
 // errLocal marks a failure that another try would not remove.
 type errLocal struct{ error }
 
-func ask(ctx context.Context, client *protocol.Client, dir *hostDir, request protocol.Join) (*protocol.Update, error) {
+func (o *joinOptions) ask(ctx context.Context, client *protocol.Client, fleetKey policy.Key, dir *hostDir, request protocol.Join) (*protocol.Update, error) {
 	hello, err := client.Hello(ctx)
 	if err != nil {
 		return nil, err
@@ -140,7 +158,47 @@ func ask(ctx context.Context, client *protocol.Client, dir *hostDir, request pro
 	if err := client.Identify(ctx, dir.own.Curve, dir.own.Key); err != nil {
 		return nil, errLocal{err}
 	}
+	if dir.adopted() && !dir.follows(fleetKey) && !o.ownBlocklist {
+		if err := checkBlocklist(ctx, client, fleetKey, dir, request); err != nil {
+			return nil, err
+		}
+	}
 	return client.Join(ctx, request)
+}
+
+// checkBlocklist stops the adoption of a network whose revocations the fleet lacks. Only the operator
+// can add them, since any host could otherwise shut out any other.
+func checkBlocklist(ctx context.Context, client *protocol.Client, fleetKey policy.Key, dir *hostDir, request protocol.Join) error {
+	f, err := withoutExports(dir.files).LoadPart()
+	if err != nil {
+		return errLocal{err}
+	} else if len(f.Config.PKI.Blocklist) == 0 {
+		return nil
+	}
+	request.DryRun = true
+	reply, err := client.Join(ctx, request)
+	if err != nil {
+		return err
+	}
+	p, err := policy.Open(reply.Policy, fleetKey)
+	if err != nil {
+		return errLocal{err}
+	}
+	missing := map[string]bool{}
+	for _, entry := range f.Config.PKI.Blocklist {
+		for _, fingerprint := range pki.FingerprintsIn(entry) {
+			missing[fingerprint] = true
+		}
+	}
+	for _, fingerprint := range slices.Concat(p.Blocklist, reply.Invalid) {
+		delete(missing, fingerprint)
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	return errLocal{f.Problem("pki.blocklist", "the fleet's other hosts would admit %s on it. Copy the list to blocklist.yml in the authority's directory, "+
+		"and run this again, or pass --own-blocklist if it is meant for this host alone. The fleet lacks %s",
+		units.Count(len(missing), "certificate"), someOf(slices.Sorted(maps.Keys(missing)), maxNamed))}
 }
 
 // persist repeats a request until it is answered, as a machine that has just booted may have no network yet.

@@ -1,12 +1,9 @@
 package fleetcmd
 
 import (
-	"path/filepath"
-	"reflect"
 	"strings"
 	"testing"
 
-	"laneway/internal/config"
 	"laneway/internal/fleet/admin"
 )
 
@@ -57,21 +54,5 @@ func TestALighthouseIsAddedAndRemovedByTheRules(t *testing.T) {
 	}
 	if _, cfg, _ := a.InForce(); len(cfg.Lighthouse.Hosts) != 1 || cfg.Lighthouse.Hosts[0] != addrOf(south.cert()) || len(cfg.StaticHosts) != 1 {
 		t.Errorf("a has the lighthouses %v, at %v", cfg.Lighthouse.Hosts, cfg.StaticHosts)
-	}
-}
-
-func TestExportedRulesMeanWhatTheSharedOnesDo(t *testing.T) {
-	t.Parallel()
-	r := newRig(t).serve()
-	r.init("--groups", "files", "old")
-	rules := read(t, filepath.Join("..", "..", "config", "testdata", "shared_rules.yml"))
-	r.run("policy", write(t, r.newHost().file("rules.yml"), rules))
-	shared, err := config.ParseSharedRules("rules.yml", []byte(rules))
-	check(t, err)
-	f, err := config.Parse("fleet.yml", []byte(strings.Replace(r.run("export", "old"), "pki:\n", "pki:\n    key: elsewhere\n", 1)))
-	check(t, err)
-	want := config.RuleSet{Inbound: append(shared.Firewall.Inbound, shared.Groups["files"].Inbound...), Outbound: shared.Groups["files"].Outbound}
-	if got := (config.RuleSet{Inbound: f.Config.Firewall.Inbound, Outbound: f.Config.Firewall.Outbound}); !reflect.DeepEqual(got, want) || len(got.Inbound) != 6 {
-		t.Errorf("got %+v\nwant %+v", got, want)
 	}
 }

@@ -93,7 +93,7 @@ func (f *fleet) nameOtherSites(stage admin.Stage) (bool, error) {
 	}
 	valid := slices.DeleteFunc(trust.Foreign(), func(ca cert.Certificate) bool { return ca.Expired(f.Now()) })
 	for _, ca := range valid {
-		f.say("The hosts of the CA %q cannot join: add to their pki.ca the CAs from 'laneway fleet export'.", ca.Name())
+		f.say("The hosts of the CA %q cannot join: add to their pki.ca the CAs from 'laneway fleet export --force'.", ca.Name())
 	}
 	return len(valid) > 0, nil
 }

@@ -102,10 +102,15 @@ type Tally struct {
 	Confirmed int
 	// Online hosts are slow or have a problem, Offline ones catch up as they return, and NotJoined ones need "fleet export".
 	Online, Offline, NotJoined []string
+	// Unsure ones have joined, but may be running without the fleet.
+	Unsure []string
 }
 
+// Left counts the hosts that have not confirmed.
+func (t Tally) Left() int { return len(t.Online) + len(t.Offline) + len(t.NotJoined) + len(t.Unsure) }
+
 // Complete reports whether no host is left.
-func (t Tally) Complete() bool { return len(t.Online)+len(t.Offline)+len(t.NotJoined) == 0 }
+func (t Tally) Complete() bool { return t.Left() == 0 }
 
 // AwaitSerial waits for up to limit until every online host has stored a policy, and those that are given their present certificates.
 func (a Admin) AwaitSerial(ctx context.Context, serial uint64, limit time.Duration, reissued ...*store.Host) (Tally, error) {
@@ -127,6 +132,8 @@ func (a Admin) awaitHosts(ctx context.Context, limit time.Duration, has func(*st
 		t = Tally{}
 		for _, h := range hosts {
 			switch r := reports[h.ID]; {
+			case h.MayNotFollow(r):
+				t.Unsure = append(t.Unsure, h.Current.Name)
 			case r != nil && r.Stored && has(r):
 				t.Confirmed++
 			case r != nil && r.Online:

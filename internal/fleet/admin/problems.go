@@ -65,13 +65,16 @@ func (c *census) fleetProblems(ca cert.Certificate) []protocol.Problem {
 }
 
 // hostProblems returns those that the host cannot report itself.
-func (c *census) hostProblems(h HostStatus, m *store.Membership) (found problems) {
+func (c *census) hostProblems(h HostStatus, row *store.Host) (found problems) {
 	switch {
 	case !h.Joined && h.Online:
 		found.add("not_joined", warning, "run 'laneway join' there again", "It follows the fleet, but its join is not on record, so its certificate is not renewed.")
 	case !h.Joined:
 		found.add("not_covered", warning, "run 'laneway join' there, or give it the file from 'laneway fleet export'", "It has not joined, so no revocation or rule reaches it.")
 	case h.Online, !c.anyAuthority(store.Signing):
+	case row.MayNotFollow(c.reports[row.ID]):
+		found.add("not_covered", warning, "start or reload Laneway there, or if it runs Nebula, give it the file from 'laneway fleet export'",
+			"It is not connected, and may be running without the fleet, so that no revocation or rule reaches it.")
 	case h.LastSeen.IsZero():
 		found.add("offline", warning, "start its daemon, and check that it can reach the authority by TCP", "It has joined, but has not reported since.")
 	case !h.Ephemeral:
@@ -79,7 +82,7 @@ func (c *census) hostProblems(h HostStatus, m *store.Membership) (found problems
 	}
 	if left := h.Expires.Sub(c.now); !h.Joined && !h.Online && left < expiryNotice {
 		found.add("certificate", severityOf(left), "laneway fleet export "+h.Address.String(), "Its certificate %s.", expiry(left))
-	} else if h.Joined && !h.Online && !h.Ephemeral && left < min(expiryNotice, m.Lifetime/4) {
+	} else if h.Joined && !h.Online && !h.Ephemeral && left < min(expiryNotice, row.Membership.Lifetime/4) {
 		found.add("certificate", severityOf(left), "let it reach the authority, which then renews it", "Its certificate %s.", expiry(left))
 	}
 	holders := c.holders[h.Address]

@@ -146,7 +146,7 @@ func (c *census) describe(h *store.Host) HostStatus {
 		s.Online, s.Serial, s.Version, s.Expires, s.LastSeen = r.Online && !h.ShutOut(), r.Serial, r.Version, r.Expires, r.Seen.UTC()
 	}
 	if !h.ShutOut() {
-		s.Problems = append(s.Problems, c.hostProblems(s, h.Membership)...)
+		s.Problems = append(s.Problems, c.hostProblems(s, h)...)
 		s.Problems = append(s.Problems, c.deniedGroup(h)...)
 	} else {
 		s.Problems = append(s.Problems, inferredRevocation(h)...)

@@ -28,6 +28,8 @@ const maxQueued, maxPinged = 1024, 16
 type Daemon interface {
 	// InForce returns what the host runs with.
 	InForce() (*State, *config.Config, *pki.Identity)
+	// Own describes the host's own files.
+	Own() *policy.Own
 	// Change runs f while no reload or upgrade does. f may call enforce, which puts a state in force or changes nothing.
 	Change(ctx context.Context, f func(enforce func(*State) error))
 	// Send sends gossip, and calls Agent.Pinged for each ping that is answered. Peers lists those that can be sent any.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
 	"math/rand/v2"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	problemsAge = 30 * time.Second
 	// Listing the problems walks every peer, so a hub gives it no more than this share of its time.
 	problemsShare = 200
+	// maxOwn leaves most of a request to the problems.
+	maxOwn = protocol.MaxRequest / 8
 )
 
 // session is a host's standing request to the authority.
@@ -98,7 +101,10 @@ func (s *session) request(ctx context.Context, wait bool) (*policy.Signed, *prot
 	if written != nil && written.state == state { // or else the next report follows soon
 		r.Stored, r.Wait = written.err == nil, wait && s.confirmed
 	}
-	r.Problems = s.problems
+	r.Problems, r.Own = s.problems, s.Daemon.Own()
+	if encoded, _ := json.Marshal(r.Own); len(encoded) > maxOwn { // it holds nothing that could fail
+		r.Own = nil
+	}
 	if err := s.client.Identify(ctx, id.Curve(), id.PrivateKey()); err != nil {
 		return nil, nil, err
 	}

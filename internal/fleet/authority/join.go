@@ -2,6 +2,7 @@ package authority
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"laneway/internal/fleet/admin"
@@ -13,6 +14,9 @@ import (
 // the ledger queues behind the other joins, and a request that was repeated would lengthen that queue.
 const ledgerWait = 7 * time.Second
 
+// errDryRun rolls a transaction back.
+var errDryRun = errors.New("a dry run")
+
 // join confirms nothing that only the database has, since a restore would then give the address and the token's use out again.
 func (a *authority) join(ctx context.Context, from caller, j *protocol.Join) (*protocol.Update, error) {
 	e, err := a.ready(ctx)
@@ -23,9 +27,14 @@ func (a *authority) join(ctx context.Context, from caller, j *protocol.Join) (*p
 	var head int64
 	if err := a.issue(ctx, func(tx *store.Tx, trust *store.Trust) (err error) {
 		h, err = a.admit(tx, trust, e, from, j)
-		head = tx.Head()
+		if head = tx.Head(); err == nil && j.DryRun {
+			return errDryRun
+		}
 		return err
-	}); err != nil {
+	}); errors.Is(err, errDryRun) {
+		invalid, err := store.Read(ctx, a.Store, func(tx *store.Tx) ([]string, error) { return tx.Invalid(a.Now()) })
+		return &protocol.Update{Policy: e.Bytes, Invalid: invalid}, err
+	} else if err != nil {
 		return nil, err
 	}
 	a.confirmed.await(ctx, ledgerWait, func(confirmed int64) bool { return confirmed >= head })

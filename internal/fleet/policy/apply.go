@@ -15,9 +15,7 @@ import (
 // It adds to what they say, and takes away only the CAs that the fleet has retired or dropped.
 func (s *Signed) Apply(own *config.Config, m pki.Material) (*config.Config, pki.Material) {
 	cfg := *own
-	m.CAs = slices.Concat(s.Trusted, slices.DeleteFunc(slices.Clone(m.CAs), func(ca cert.Certificate) bool {
-		return slices.Contains(s.Lineage, pki.Fingerprint(ca)) || slices.Contains(s.Dropped, pki.Fingerprint(ca))
-	}))
+	m.CAs = slices.Concat(s.Trusted, s.otherCAs(m.CAs))
 	m.Expelled = s.Expels
 	// Listing a CA is an error in a host's own file. Here it must not keep the other entries from the host.
 	listed := slices.Clone(s.Blocklist)
@@ -47,20 +45,28 @@ func (s *Signed) Apply(own *config.Config, m pki.Material) (*config.Config, pki.
 	return &cfg, m
 }
 
+// otherCAs returns those of a host's own of which the policy says nothing.
+func (s *Signed) otherCAs(own []cert.Certificate) []cert.Certificate {
+	return slices.DeleteFunc(slices.Clone(own), func(ca cert.Certificate) bool {
+		return pki.Among(s.Trusted, ca) || slices.Contains(s.Lineage, pki.Fingerprint(ca)) || slices.Contains(s.Dropped, pki.Fingerprint(ca))
+	})
+}
+
 // For returns the shared rules of a host in some groups.
 func (r *Rules) For(groups []string) (set config.RuleSet) {
 	for _, g := range r.Firewall {
-		if g.Group != "" && !slices.Contains(groups, g.Group) {
-			continue
-		}
-		for _, rule := range g.Inbound {
-			set.Inbound = append(set.Inbound, config.Rule(rule))
-		}
-		for _, rule := range g.Outbound {
-			set.Outbound = append(set.Outbound, config.Rule(rule))
+		if g.Group == "" || slices.Contains(groups, g.Group) {
+			set.Inbound, set.Outbound = append(set.Inbound, configRules(g.Inbound)...), append(set.Outbound, configRules(g.Outbound)...)
 		}
 	}
 	return set
+}
+
+func configRules(rules []Rule) (converted []config.Rule) {
+	for _, r := range rules {
+		converted = append(converted, config.Rule(r))
+	}
+	return converted
 }
 
 func (r *Rules) addLighthouses(cfg *config.Config, own []netip.Addr) {

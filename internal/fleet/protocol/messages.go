@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/fleet/policy"
 )
 
 // The paths of the requests.
@@ -42,6 +44,8 @@ type Join struct {
 	Hostname string `json:"hostname,omitempty"`
 	// Certificate is the PEM of a host that is in the network already, and keeps what that says.
 	Certificate string `json:"certificate,omitempty"`
+	// DryRun changes nothing. A request that would succeed is answered with the Policy and Invalid.
+	DryRun bool `json:"dry_run,omitempty"`
 }
 
 // Sync reports a host's state, and asks for whatever is newer.
@@ -52,6 +56,8 @@ type Sync struct {
 	Stored   bool      `json:"stored"`
 	Version  string    `json:"version"`
 	Problems []Problem `json:"problems,omitempty"`
+	// Own is absent if it would not fit.
+	Own *policy.Own `json:"own,omitempty"`
 	// Ledger is the Seq of the last Record that a lighthouse has stored. It is absent if the host keeps no ledger.
 	Ledger *int64 `json:"ledger,omitempty"`
 	// LedgerEmpty says that it has no Record at all, and so is no proof that the database has lost nothing.
@@ -73,6 +79,8 @@ type Update struct {
 	Policy      []byte   `json:"policy,omitempty"`
 	Certificate string   `json:"certificate,omitempty"`
 	Records     []Record `json:"records,omitempty"` // for a lighthouse's ledger, in the order of Seq
+	// Invalid has the fingerprints that the database blocks, perhaps ahead of the policy, and those on record that have expired.
+	Invalid []string `json:"invalid,omitempty"`
 	// These ask for a Restore, because the host has something that the authority's database has lost.
 	WantPolicy bool `json:"want_policy,omitempty"`
 	WantLedger bool `json:"want_ledger,omitempty"`

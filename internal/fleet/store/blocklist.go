@@ -16,6 +16,23 @@ func (tx *Tx) Blocklist(now time.Time) ([]string, error) {
 	return slices.Compact(slices.Sorted(slices.Values(append(list, bare...)))), err
 }
 
+// Invalid is Blocklist, followed by the certificates on record that have ended.
+func (tx *Tx) Invalid(now time.Time) ([]string, error) {
+	list, err := tx.Blocklist(now)
+	if err != nil {
+		return nil, err
+	}
+	all, err := tx.Hosts()
+	for _, h := range all {
+		for _, c := range h.Issued {
+			if now.After(c.NotAfter) {
+				list = append(list, c.Fingerprint)
+			}
+		}
+	}
+	return list, err
+}
+
 // bareFingerprints are the entries whose certificates are unknown. So is their expiry, and they stay for ever.
 func (tx *Tx) bareFingerprints() ([]string, error) { return settingOrZero[[]string](tx, blocklistID) }
 

@@ -33,6 +33,8 @@ type Host struct {
 	Expelled time.Time `json:"expelled,omitzero"`
 	// Witness says that the host has stored the ledger, as a lighthouse.
 	Witness bool `json:"witness,omitempty"`
+	// Export is nil until "fleet export" has something to remember.
+	Export *Export `json:"export,omitempty"`
 }
 
 // Source says how much a host's certificate can be relied on to show what the operator wants.
@@ -51,6 +53,8 @@ type Membership struct {
 	Token     string        `json:"token"` // its hash
 	Lifetime  time.Duration `json:"lifetime"`
 	Ephemeral bool          `json:"ephemeral,omitempty"`
+	// Adopted says that the host had a certificate before, and so can run without following the fleet.
+	Adopted bool `json:"adopted,omitempty"`
 }
 
 // Issued describes a certificate.
@@ -145,6 +149,7 @@ func (h *Host) merge(other *Host) {
 		h.Membership = other.Membership
 	}
 	h.Revoked, h.Witness = h.Revoked || other.Revoked, h.Witness || other.Witness
+	h.Export = laterExport(h.Export, other.Export)
 	if other.Expelled.After(h.Expelled) {
 		h.Expelled = other.Expelled
 	}

@@ -6,7 +6,6 @@ import (
 	"math"
 	"net/netip"
 	"slices"
-	"time"
 )
 
 // Answer is what a lighthouse had to hand back.
@@ -137,8 +136,8 @@ func (tx *Tx) AbsentKeepers() (names []string, err error) {
 }
 
 func (tx *Tx) online(host string) (bool, error) {
-	reports, err := tx.reports(time.Now(), `SELECT body FROM reports WHERE host = $1`, host)
-	return reports[host] != nil && reports[host].Online, err
+	r, err := tx.Report(host)
+	return r != nil && r.Online, err
 }
 
 // ReplacedKeepers runs f, and returns the keepers for whose addresses it records a new key.

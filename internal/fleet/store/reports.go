@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 )
 
@@ -105,6 +106,7 @@ type Report struct {
 	Fingerprint string             `json:"fingerprint"`
 	Expires     time.Time          `json:"expires"`
 	Problems    []protocol.Problem `json:"problems,omitempty"`
+	Own         *policy.Own        `json:"own,omitempty"`
 }
 
 // Reports returns the latest of each host that has made one, by the host's ID.

@@ -1,0 +1,118 @@
+package fleetcmd
+
+import (
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"laneway/internal/config"
+	"laneway/internal/pki"
+)
+
+// takeExport gives a host its exported file, and returns what a Nebula would then run with.
+func (h *host) takeExport(args ...string) (*config.Config, pki.Material) {
+	t := h.rig.t
+	t.Helper()
+	write(t, h.file(memberFile), h.rig.run(append([]string{"export"}, args...)...))
+	f, err := config.Load(h.dir)
+	check(t, err)
+	m, err := pki.Read(f.Config.PKI)
+	check(t, err)
+	return f.Config, m
+}
+
+func (h *host) goOffline() {
+	h.stop()
+	h.await("offline", func() bool { return !h.rig.row(h.cert().Name()).Online })
+}
+
+func TestExportedRulesMeanWhatTheSharedOnesDo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.sign("--name", "gate", "--networks", "10.42.0.2/16", "--unsafe-networks", "172.16.0.0/24", "--groups", "files", "--out-crt", r.file("gate.crt"), "--out-key", r.file("gate.key"))
+	r.sign("--name", "plain", "--networks", "10.42.0.3/16", "--groups", "files", "--out-crt", r.file("plain.crt"), "--out-key", r.file("plain.key"))
+	rules := read(t, filepath.Join("..", "..", "config", "testdata", "shared_rules.yml"))
+	r.run("policy", write(t, r.newHost().file("rules.yml"), rules))
+	shared, err := config.ParseSharedRules("rules.yml", []byte(rules))
+	check(t, err)
+	const overlay, omitted = "10.42.0.0/16", "the whole rule is left out"
+	for name, locals := range map[string][]string{
+		"gate":  {overlay, overlay, overlay, overlay, "172.16.0.0/24", "0.0.0.0/0", overlay},
+		"plain": {"", "", "", "", omitted, "", ""},
+	} {
+		var want []config.Rule
+		for i, rule := range slices.Concat(shared.Firewall.Inbound, shared.Groups["files"].Inbound, shared.Groups["files"].Outbound) {
+			rule.LocalCIDR, _ = netip.ParsePrefix(locals[i])
+			if rule.AnyLocal = false; locals[i] != omitted {
+				want = append(want, rule)
+			}
+		}
+		h := r.newHost()
+		write(t, h.file(configFile), fmt.Sprintf("pki: {ca: %s, key: %s}", r.file("ca.crt"), r.file(name+".key")))
+		if cfg, _ := h.takeExport(name); !reflect.DeepEqual(slices.Concat(cfg.Firewall.Inbound, cfg.Firewall.Outbound), want) || len(cfg.Firewall.Outbound) != 1 {
+			t.Errorf("%s has %+v\nwant %+v", name, cfg.Firewall, want)
+		}
+	}
+}
+
+func TestAHostThatIsRolledBackKeepsItsRoleAndItsOwnSettings(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	south, vault := r.add("south").start(), r.add("vault")
+	write(t, vault.file(memberFile), read(t, vault.file(memberFile))+"  shared_rules: false\n")
+	write(t, vault.file("a-port.yml"), "listen: {port: 5000}")
+	check(t, vault.load())
+	vault.start()
+	r.run("policy", r.rules("lighthouses:\n", "lighthouses:\n  south: 192.0.2.2:4243\n  vault: 192.0.2.3:4244\n"))
+	r.run("policy", r.rules("inbound: []", "inbound: [{proto: tcp, port: 22, host: any}]"))
+	for h, want := range map[*host]string{south: "true 4243 2 true", vault: "true 5000 1 false"} {
+		cfg, _ := h.takeExport(h.cert().Name())
+		if got := fmt.Sprint(cfg.Lighthouse.AmLighthouse, cfg.Listen.Port, len(cfg.Firewall.Inbound), cfg.Fleet.SharedRules); got != want {
+			t.Errorf("%s has %s for am_lighthouse, its port, the count of its rules and shared_rules, want %s", h.cert().Name(), got, want)
+		}
+	}
+}
+
+func TestAnExportLeavesAHostItsOtherCAs(t *testing.T) {
+	t.Parallel()
+	r, partner := newRig(t).serve(), read(t, newRig(t).file("ca.crt"))
+	r.init("old")
+	old, first := r.fromInit("old"), certIn(t, read(t, r.file("ca.crt")))
+	own := write(t, old.file("extra.yml"), fmt.Sprintf("{pki: {ca: %s}, firewall: {inbound: [{proto: tcp, port: 22, ca_sha: %q}]}}",
+		write(t, old.file("both.crt"), pki.EncodeCerts(first)+partner), pki.Fingerprint(first)))
+	for _, args := range [][]string{{}, {"old"}, {"old", "--config", own}} {
+		if _, m := old.takeExport(args...); len(m.CAs) != 2 {
+			t.Errorf("after export %q the host trusts %v", args, m.CAs)
+		}
+	}
+	r.rotate()
+	cfg, m := old.takeExport("old")
+	if len(m.CAs) != 2 || !pki.Among(m.CAs, certIn(t, partner)) || pki.Among(m.CAs, first) {
+		t.Errorf("under a new CA the host trusts %v", m.CAs)
+	}
+	if !slices.ContainsFunc(cfg.Firewall.Inbound, func(r config.Rule) bool { return r.CASha == m.Certs[0].Issuer() }) {
+		t.Errorf("no rule names the new CA: %+v", cfg.Firewall.Inbound)
+	}
+	r.refuses("would cut off the hosts that have theirs from an export: old\\.", "export")
+	r.run("export", "--force")
+}
+
+func TestNoHostIsCalledCoveredThatMayRunWithoutTheFleet(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.init("unreloaded")
+	r.fromInit("unreloaded").join(r.token())
+	back, off, ready := r.add("back").start(), r.add("off").start(), r.add("ready").start()
+	r.add("lost")
+	back.takeExport("back")
+	ready.takeExport("ready")
+	back.goOffline()
+	off.goOffline()
+	wantText(t, r.run("revoke", "lost"), "in force on 1 of 5 hosts", `will get it.*: off\.$`, `not covered.*if it runs Nebula.*: back, unreloaded\.$`)
+	if problems := r.row("back").Problems; len(problems) != 1 || problems[0].Check != "not_covered" {
+		t.Errorf("its problems are %+v", problems)
+	}
+}

@@ -1,0 +1,125 @@
+package fleetcmd
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net/netip"
+	"slices"
+
+	"github.com/slackhq/nebula/cert"
+	"go.yaml.in/yaml/v3"
+
+	"laneway/internal/config"
+	"laneway/internal/fleet/policy"
+	"laneway/internal/pki"
+)
+
+// exported is the part of a Nebula host's configuration that the fleet decides. It leans on no default that differs between releases.
+type exported struct {
+	// OnlyCA is under a key that nothing reads. A host has the CA that signed it, and pki.ca would replace any others of its own.
+	OnlyCA string `yaml:"x-ca,omitempty"`
+	PKI    struct {
+		CA        string   `yaml:"ca,omitempty"`
+		Cert      string   `yaml:"cert,omitempty"`
+		Blocklist []string `yaml:"blocklist"`
+		// Without DisconnectInvalid, Nebula 1.6 keeps its tunnel to a revoked host.
+		DisconnectInvalid bool `yaml:"disconnect_invalid"`
+	} `yaml:"pki"`
+	StaticHosts map[netip.Addr][]config.HostPort `yaml:"static_host_map,omitempty"`
+	Lighthouse  struct {
+		AmLighthouse bool         `yaml:"am_lighthouse,omitempty"`
+		Hosts        []netip.Addr `yaml:"hosts,omitempty"`
+	} `yaml:"lighthouse,omitempty"`
+	Listen struct {
+		Port uint16 `yaml:"port,omitempty"`
+	} `yaml:"listen,omitempty"`
+	Relay struct {
+		Relays  []netip.Addr `yaml:"relays,omitempty"`
+		AmRelay bool         `yaml:"am_relay,omitempty"`
+	} `yaml:"relay,omitempty"`
+	Firewall struct {
+		Inbound  []exportedRule `yaml:"inbound,omitempty"`
+		Outbound []exportedRule `yaml:"outbound,omitempty"`
+	} `yaml:"firewall,omitempty"`
+	// Fleet is for a later join, since this file may replace the one that had the setting.
+	Fleet struct {
+		SharedRules *bool `yaml:"shared_rules,omitempty"`
+	} `yaml:"fleet,omitempty"`
+
+	serial  uint64
+	caveats []string
+}
+
+// exportFor returns the file of the host that has certs, or of any host if there are none. own is nil if it is not known.
+func exportFor(p *policy.Signed, certs []cert.Certificate, own *policy.Own) (*exported, error) {
+	cfg, trust, err := p.Additions(*cmp.Or(own, &policy.Own{}), certs)
+	if err != nil {
+		return nil, fmt.Errorf("the host's own CAs: %w", err)
+	}
+	e := &exported{serial: p.Serial}
+	e.PKI.Cert, e.PKI.Blocklist, e.PKI.DisconnectInvalid = pki.EncodeCerts(certs...), trust.Blocklist, true
+	if len(p.Trusted) == 1 && len(p.Lineage) == 1 && len(p.Dropped) == 0 {
+		e.OnlyCA = p.CAs
+	} else {
+		e.PKI.CA = pki.EncodeCerts(trust.CAs...)
+	}
+	if len(certs) == 0 {
+		return e, nil
+	}
+	host := certs[len(certs)-1]
+	if readableBy16(host) && slices.ContainsFunc(p.Trusted, func(ca cert.Certificate) bool {
+		return !readableBy16(ca) && !slices.Contains(p.Lineage, pki.Fingerprint(ca))
+	}) {
+		e.caveats = append(e.caveats, "Nebula 1.6 refuses this file, as another CA that the fleet trusts has a newer format")
+	}
+	e.addRoles(cfg, host, own)
+	e.addFirewall(cfg, host)
+	return e, nil
+}
+
+func readableBy16(c cert.Certificate) bool {
+	return c.Version() == cert.Version1 && c.Curve() == cert.Curve_CURVE25519
+}
+
+func (e *exported) addRoles(cfg *config.Config, host cert.Certificate, own *policy.Own) {
+	// Up to 1.9, Nebula does not start with a lighthouse outside its network.
+	outside := func(addr netip.Addr) bool {
+		return host.Version() == cert.Version1 && !host.Networks()[0].Contains(addr)
+	}
+	e.StaticHosts = map[netip.Addr][]config.HostPort{}
+	for _, h := range cfg.StaticHosts {
+		if !outside(h.Addr) {
+			e.StaticHosts[h.Addr] = h.Remotes
+		}
+	}
+	e.Lighthouse.AmLighthouse, e.Lighthouse.Hosts = cfg.Lighthouse.AmLighthouse, slices.DeleteFunc(cfg.Lighthouse.Hosts, outside)
+	e.Relay.AmRelay, e.Relay.Relays = cfg.Relay.AmRelay, slices.DeleteFunc(cfg.Relay.Relays, outside)
+	switch {
+	case own != nil && own.Port == 0:
+		e.Listen.Port = cfg.Listen.Port
+	case own == nil && cfg.Lighthouse.AmLighthouse: // behind a port forward, its own is not the one in the rules
+		e.caveats = append(e.caveats, "the host is a lighthouse, so its own files must set listen.port: to have that checked, give them with --config")
+	}
+}
+
+func (e *exported) addFirewall(cfg *config.Config, host cert.Certificate) {
+	x := ruleExporter{host, cfg.Firewall.DefaultLocalCIDRAny}
+	e.Firewall.Inbound, e.Firewall.Outbound = x.rules(cfg.Firewall.Inbound), x.rules(cfg.Firewall.Outbound)
+	hasLocal := func(r exportedRule) bool { return r.LocalCIDR != "" }
+	if host.Version() == cert.Version1 && slices.ContainsFunc(slices.Concat(e.Firewall.Inbound, e.Firewall.Outbound), hasLocal) {
+		e.caveats = append(e.caveats, "this gateway needs Nebula 1.9 or later, as older ones misread local_cidr and would admit more: "+
+			"for one of those, give fleet.shared_rules: false with --config")
+	}
+	if !cfg.Fleet.SharedRules {
+		e.Fleet.SharedRules = new(false)
+	}
+}
+
+func (e *exported) write(w io.Writer) error {
+	text, err := yaml.Marshal(e)
+	if err == nil {
+		_, err = fmt.Fprintf(w, "# Policy %d of the fleet, from 'laneway fleet export'.\n\n%s", e.serial, text)
+	}
+	return err
+}

@@ -1,0 +1,156 @@
+package fleetcmd
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"laneway/internal/config"
+	"laneway/internal/pki"
+)
+
+func TestJoinChangesOnlyThePolicyInItsFile(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	token := r.token("--uses", "9")
+	for _, text := range []string{"fleet:\n  shared_rules: false # mine\n", "\ufeff# mine\r\nfleet: {shared_rules: no}\r\n", `{"fleet": {"shared_rules": false}} # mine`} {
+		h := r.newHost()
+		write(t, h.file(memberFile), text)
+		if h.join(token).join(token); h.own.Fleet.SharedRules || !strings.Contains(read(t, h.file(memberFile)), "# mine") {
+			t.Errorf("%q has become:\n%s", text, read(t, h.file(memberFile)))
+		}
+	}
+}
+
+func TestJoinKeepsOnlyTheCredentialsOfAnExport(t *testing.T) {
+	t.Parallel()
+	for _, file := range []string{memberFile, "zz.yml"} {
+		t.Run(file, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t).serve()
+			r.init("--groups", "admin", "old")
+			h := r.fromInit("old")
+			r.run("groups", "old", "render")
+			r.run("policy", r.rules("inbound: []", "inbound: [{proto: tcp, port: 22, host: any}]"))
+			write(t, h.file(file), r.run("export", "old"))
+			r.run("policy", r.rules("[{proto: tcp, port: 22, host: any}]", "[]"))
+			token := r.token()
+			if _, cfg, _ := h.join(token).join(token).InForce(); !h.admits(h.cert()) || len(cfg.Firewall.Inbound) != 1 || len(h.own.PKI.Blocklist) > 0 {
+				t.Errorf("the host has the groups %q, and this file:\n%s", h.cert().Groups(), read(t, h.file(file)))
+			}
+			r.run("revoke", "old")
+			check(t, os.Remove(h.file(configFile)))
+			h.join(r.token("--name", "old"))
+		})
+	}
+}
+
+func TestJoinSpendsNoTokenOnFilesThatWouldNotWork(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	token := r.token()
+	for text, want := range map[string]string{
+		"pki: {cert: " + r.file("north.crt") + "}": "renewed.yml:1: pki.cert",
+		"fleet: {policy: another}":                 "renewed.yml:1: fleet.policy",
+		"lighthouse: {am_lighthouse: true}":        "renewed.yml:1: lighthouse.am_lighthouse",
+	} {
+		h := r.newHost()
+		write(t, h.file("renewed.yml"), text)
+		if wantError(t, h.tryJoin(token), want); len(entriesOf(t, h.dir)) != 1 {
+			t.Errorf("the directory has %v", entriesOf(t, h.dir))
+		}
+	}
+	h := r.newHost()
+	write(t, h.file("image.yml"), "cipher: chachapoly")
+	wantError(t, h.tryJoin(token), "image.yml:1: cipher")
+	write(t, h.file("image.yml"), "pki: {ca: "+r.file("ca.crt")+"}")
+	h.join(token)
+}
+
+func TestAHostStartsOnTheLargestPolicy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	var list strings.Builder
+	for i := range 50_000 {
+		fmt.Fprintf(&list, "    - f%063x\n", i)
+	}
+	own := read(t, write(t, r.file("blocklist.yml"), "pki:\n  blocklist:\n"+list.String()))
+	h := r.serve().fromInit("north")
+	write(t, h.file("blocklist.yml"), own)
+	h.join(r.token())
+}
+
+func TestAdoptionStopsUntilTheFleetHasTheHostsBlocklist(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.init("stolen", "picky")
+	r.sign("--name", "past", "--networks", "10.42.0.9/16", "--duration", "1h", "--out-crt", r.file("past.crt"), "--out-key", r.file("past.key"))
+	r.ahead.Store(int64(12 * time.Hour))
+	stolen, past := certIn(t, read(t, r.file("stolen.crt"))), certIn(t, read(t, r.file("past.crt")))
+	list := fmt.Sprintf("pki: {blocklist: [%q, %q]}", pki.Fingerprint(stolen), pki.Fingerprint(past))
+	north, picky, token := r.fromInit("north"), r.fromInit("picky"), r.token("--uses", "2")
+	write(t, north.file("own.yml"), list)
+	write(t, picky.file("own.yml"), list)
+
+	wantError(t, north.tryJoin(token), "own.yml:1: pki.blocklist: .* lacks "+pki.Fingerprint(stolen)+"$")
+	if picky.join(token, "--own-blocklist").join(token); r.row("north").Joined || r.policy().Blocks(stolen) || picky.admits(stolen) {
+		t.Errorf("north is %+v, and the fleet blocks %q", r.row("north"), r.policy().Blocklist)
+	}
+	write(t, r.file("blocklist.yml"), list)
+	r.run("status")
+	if north.join(token); r.add("new").admits(stolen) {
+		t.Error("a new host admits the stolen one")
+	}
+}
+
+const shownUnit = `ExecStart={ path=/usr/bin/laneway ; argv[]=/usr/bin/laneway -config ${LANEWAY_CONFIG} ; ignore_errors=no }
+Environment=A=b LANEWAY_CONFIG=/etc/laneway
+EnvironmentFiles=/etc/default/laneway (ignore_errors=yes)
+`
+
+func unitConfigWith(shown, file string) string {
+	return unitConfig(shown, func(string) ([]byte, error) { return []byte(file), nil })
+}
+
+func TestTheUnitsPathIsReadAsSystemdDoes(t *testing.T) {
+	for file, want := range map[string]string{
+		"#LANEWAY_CONFIG=/a\nOLD_LANEWAY_CONFIG=/b":              "/etc/laneway",
+		"LANEWAY_CONFIG=/a\r\n LANEWAY_CONFIG = '/my net/' \r\n": "/my net",
+	} {
+		if got := unitConfigWith(shownUnit, file); got != want {
+			t.Errorf("%q gives %q", file, got)
+		}
+	}
+	if got := unitConfigWith(strings.Replace(shownUnit, " ${LANEWAY_CONFIG}", "=/opt/net", 1), "LANEWAY_CONFIG=/a"); got != "/opt/net" {
+		t.Errorf("an edited unit gives %q", got)
+	}
+}
+
+func FuzzUnitConfig(f *testing.F) {
+	f.Add(shownUnit, "LANEWAY_CONFIG=etc")
+	f.Fuzz(func(t *testing.T, shown, file string) {
+		if path := unitConfigWith(shown, file); path != "" && !filepath.IsAbs(path) {
+			t.Errorf("got %q", path)
+		}
+	})
+}
+
+func FuzzJoinedFiles(f *testing.F) {
+	f.Add("fleet: {authorities: [a:1]} # mine")
+	f.Add("x-a: &a {shared_rules: false}\nfleet: *a")
+	f.Add("# Policy 1 of the fleet, from 'laneway fleet export'.\npki: {ca: a, blocklist: []}\nlisten: {port: 1}")
+	f.Fuzz(func(t *testing.T, text string) {
+		d := &hostDir{path: "etc", files: config.Draft{Dir: "etc", Files: map[string][]byte{"etc/" + memberFile: []byte(text)}}}
+		before, err := d.files.LoadPart()
+		if err != nil {
+			return
+		}
+		d.cfg = before.Config
+		if _, after, err := d.joined(standInPolicy, []byte(standInConfig)); err == nil && after.Config.Fleet.SharedRules != d.cfg.Fleet.SharedRules {
+			t.Error("fleet.shared_rules has changed")
+		}
+	})
+}

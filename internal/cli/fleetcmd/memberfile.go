@@ -1,0 +1,95 @@
+package fleetcmd
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"regexp"
+	"slices"
+
+	"go.yaml.in/yaml/v3"
+
+	"laneway/internal/config"
+)
+
+const policyComment = `# Written by 'laneway join'. This is the policy that the host joined under, and it pins the fleet's key.
+# The daemon keeps later ones, and its renewed certificates, in its state directory.`
+
+// exportHeader matches the comment that begins a file from "fleet export". A join puts keptHeader in its place.
+var exportHeader = regexp.MustCompile(`# Policy \d+ of the fleet, from 'laneway fleet export'\..*`)
+
+const keptHeader = "# The credentials from a 'laneway fleet export', which 'laneway join' has kept."
+
+func isWholeExport(text []byte) bool {
+	return exportHeader.Match(bytes.ReplaceAll(text, []byte{0}, nil)) // UTF-16 has a zero in each letter
+}
+
+func isExported(text []byte) bool {
+	return isWholeExport(text) || bytes.Contains(text, []byte(keptHeader))
+}
+
+func withoutExports(d config.Draft) config.Draft {
+	d.Files = maps.Clone(d.Files)
+	maps.DeleteFunc(d.Files, func(_ string, text []byte) bool { return isExported(text) })
+	return d
+}
+
+// section is a map in a YAML file that is being edited.
+type section struct{ *yaml.Node }
+
+// editYAML changes the text of a file that has loaded, and keeps its comments.
+func editYAML(text []byte, change func(top section)) ([]byte, error) {
+	var doc yaml.Node
+	if err := yaml.Unmarshal(text, &doc); err != nil {
+		return nil, err
+	}
+	if len(doc.Content) == 0 || doc.Content[0].Kind != yaml.MappingNode {
+		doc = yaml.Node{Kind: yaml.DocumentNode, Content: []*yaml.Node{{Kind: yaml.MappingNode}}}
+	}
+	change(section{doc.Content[0]})
+	var edited bytes.Buffer
+	encoder := yaml.NewEncoder(&edited)
+	encoder.SetIndent(2)
+	err := errors.Join(encoder.Encode(&doc), encoder.Close())
+	return edited.Bytes(), err
+}
+
+// find returns the last value of a key, which is the one that counts, or an empty node.
+func (s section) find(key string) section {
+	for i := len(s.Content) - 2; i >= 0; i -= 2 {
+		if s.Content[i].Value == key {
+			return section{s.Content[i+1]}
+		}
+	}
+	return section{new(yaml.Node)}
+}
+
+func (s section) remove(keys ...string) {
+	var kept []*yaml.Node
+	for pair := range slices.Chunk(s.Content, 2) {
+		if !slices.Contains(keys, pair[0].Value) {
+			kept = append(kept, pair...)
+		}
+	}
+	s.Content = kept
+}
+
+func (s section) set(key, comment string, value *yaml.Node) {
+	s.remove(key)
+	s.Content = append(s.Content, &yaml.Node{Kind: yaml.ScalarNode, Value: key, HeadComment: comment}, value)
+}
+
+// pinPolicy sets fleet.policy, and leaves the operator's keys alone.
+func (s section) pinPolicy(pem string) {
+	if s.find("fleet").Kind != yaml.MappingNode {
+		s.set("fleet", policyComment, &yaml.Node{Kind: yaml.MappingNode})
+	}
+	s.find("fleet").set("policy", "", &yaml.Node{Kind: yaml.ScalarNode, Style: yaml.LiteralStyle, Value: pem})
+}
+
+// dropExported leaves of an export only the credentials, as the host may have no others that are valid. The policy takes
+// the place of the rest, which would otherwise keep a port open or a lighthouse in use after the shared rules had dropped it.
+func (s section) dropExported() {
+	s.remove("static_host_map", "lighthouse", "listen", "relay", "firewall", "x-ca")
+	s.find("pki").remove("blocklist")
+}
