@@ -24,6 +24,16 @@ An upgrade drains them before it hands over, and the successor picks the same qu
 
 One more copy of each forwarded packet, and a change of CPU at the start of each burst. What one pair of addresses sends through a gateway is forwarded by one core.
 
+Three runs of 5 s in turn, on 32 idle EPYC vCPUs, with Go's cipher. The new build is 371ef0e9, which also has gains from before this fix.
+
+| Median (range) | 74acca17 | With forwarders |
+|---|---|---|
+| `gateway`, toward one machine behind it, Gbit/s | 31.5 (29.5–32.1) | **16.4 (15.7–16.6)** |
+| `gateway`, from that machine | 34.8 (33.6–35.3) | 30.2 (29.3–30.4) |
+| `gateway-flows`, connections a second | 3,723 (3,671–4,062) | 5,726 (4,937–5,779) |
+
+In the lab the forwarder also runs the receiving machine's TCP, as the LAN is a veth. Hashing the ports too would spread one pair's transfers, but a flow's fragments would then need a table.
+
 ## What is left
 
 A packet for the host's own address that the kernel then sends on, by DNAT or out of a VXLAN, keeps its queue but not its CPU. With XPS it can still change ring.
