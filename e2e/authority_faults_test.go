@@ -131,12 +131,7 @@ func TestAFleetKeepsItsWordThroughFaults(t *testing.T) {
 	f.editRules("inbound: []", "inbound: [{proto: any, port: any, host: any}]")
 	a, b := f.add("a"), f.add("b")
 	a.reach(b)
-	dir, remove, err := lab.TempDir()
-	check(t, err)
-	t.Cleanup(func() { _ = remove() })
-	database, err := postgres.New(dir)
-	check(t, err)
-	t.Cleanup(database.Crash)
+	database := postgres.ForTest(t)
 	url, err := database.NewDatabase()
 	check(t, err)
 

@@ -44,7 +44,12 @@ type member struct {
 // newManagedFleet starts an authority, and a lighthouse named north that has joined it.
 func newManagedFleet(t *testing.T, o lab.Options, initFlags ...string) *managedFleet {
 	t.Helper()
-	f := &managedFleet{t: t, lab: lab.ForTest(t, o), binary: software(t, ours).Binary}
+	return newFleetOf(t, software(t, ours).Binary, o, initFlags...)
+}
+
+func newFleetOf(t *testing.T, binary string, o lab.Options, initFlags ...string) *managedFleet {
+	t.Helper()
+	f := &managedFleet{t: t, lab: lab.ForTest(t, o), binary: binary}
 	f.machine, f.dir = f.addMachine(lab.HostOptions{Name: "authority"}).Host, filepath.Join(f.lab.Dir, "network")
 	f.lighthouse = f.addMachine(lab.HostOptions{Name: "north"})
 	f.init(f.lighthouse, initFlags...)

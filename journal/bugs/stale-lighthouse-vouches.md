@@ -8,6 +8,9 @@
 
 **Fix.** A database that is known to be old waits for every ledger, and an empty one proves nothing.
 
-**Left over.** A snapshot of the authority's disk looks like a plain restart, so one lighthouse that is older still can vouch for it.
+That was not enough. A snapshot of the authority's disk looks like a plain restart, so one lighthouse that was older still could vouch for it.
+Now every start begins a [round](../fleet-rounds.md), and grants wait for all the ledgers. Revocations go on meanwhile.
 
-**Test.** `TestAStaleOrEmptyLighthouseDoesNotVouchForABackup`.
+**Cost.** After a restart, one dead lighthouse stops joins and renewals until it is revoked or waived.
+
+**Test.** `TestAStaleOrEmptyLighthouseDoesNotVouchForABackup`, `TestAStaleLighthouseDoesNotVouchForASnapshot`, `TestARevocationDoesNotWaitForADeadLighthouse`.

@@ -15,15 +15,41 @@ import (
 
 // twoLighthouses returns once both keep the ledger.
 func (r *rig) twoLighthouses() (north, south *host) {
-	north, south = r.lighthouse(), r.add("south")
+	return r.lighthouse(), r.secondLighthouse()
+}
+
+func (r *rig) secondLighthouse() *host { return r.promote(r.add("south")) }
+
+// promote starts south as a lighthouse, and returns once every ledger says so.
+func (r *rig) promote(south *host) *host {
+	before := len(query(r, (*store.Tx).Keepers))
 	r.run("policy", r.rules("lighthouses:\n", "lighthouses:\n  south: [\"192.0.2.2:4242\"]\n"))
-	south.start().await("keeping the ledger", func() bool {
-		keepers := view(r, func(a admin.Admin, ctx context.Context) (store.Keepers, error) {
-			return store.Read(ctx, a.Store, (*store.Tx).Keepers)
-		})
-		return len(keepers) == 2 && len(keepers.Lacking(keepers[1].Since)) == 0
+	south.start().await("keeping the ledger", func() bool { return len(query(r, (*store.Tx).Keepers)) > before })
+	r.awaitEveryLedger()
+	return south
+}
+
+func query[T any](r *rig, f func(*store.Tx) (T, error)) T {
+	return view(r, func(a admin.Admin, ctx context.Context) (T, error) { return store.Read(ctx, a.Store, f) })
+}
+
+func (r *rig) awaitEveryLedger() {
+	eventually(r.t, func() error {
+		if behind := query(r, func(tx *store.Tx) ([]string, error) {
+			keepers, err := tx.Keepers()
+			return keepers.Lacking(tx.Head()), err
+		}); len(behind) > 0 {
+			return fmt.Errorf("%q lack changes", behind)
+		}
+		return nil
 	})
-	return north, south
+}
+
+func (r *rig) awaitSigning() {
+	eventually(r.t, func() error {
+		_, err := r.try("policy")
+		return err
+	})
 }
 
 func (r *rig) signsNothing(token string) {

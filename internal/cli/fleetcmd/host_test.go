@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,8 @@ type host struct {
 	rig  *rig
 	dir  string
 	stop func()
+	// only takes the place of the policy's authorities, as a firewall would, unless it is nil.
+	only []config.HostPort
 
 	own      *config.Config
 	material pki.Material
@@ -112,6 +115,16 @@ func (h *host) start() *host {
 	return h
 }
 
+// stopAndAwait also waits until the authority has noticed.
+func (h *host) stopAndAwait() {
+	h.stop()
+	h.await("offline", func() bool { return !h.rig.row(h.cert().Name()).Online })
+}
+
+func (h *host) knows(authority *rig) bool {
+	return slices.ContainsFunc(h.current.Load().state.Policy.Authorities, func(a config.HostPort) bool { return a.String() == authority.listen })
+}
+
 func (h *host) await(what string, good func() bool) {
 	h.rig.t.Helper()
 	eventually(h.rig.t, func() error {
@@ -130,6 +143,9 @@ func (h *host) admits(c cert.Certificate) bool {
 }
 
 func (h *host) enforce(state *agent.State) error {
+	if h.only != nil && !slices.Equal(state.Policy.Authorities, h.only) {
+		state.Policy.Authorities = h.only
+	}
 	cfg, material := state.Apply(h.own, h.material)
 	id, err := pki.New(material, h.rig.now())
 	if err == nil {

@@ -16,6 +16,27 @@ func (r *rig) backUp() string {
 	return dir
 }
 
+// restore stops the authority, and puts another directory in the place of its own.
+func (r *rig) restore(dir string) *rig {
+	r.stop()
+	r.dir = dir
+	return r
+}
+
+// copyTables returns a function that makes PostgreSQL look as a replica does that was this far behind.
+func (r *rig) copyTables() (rollBack func()) {
+	forEachTable := func(statement string) (all string) {
+		for table := range strings.FieldsSeq("changes hosts tokens settings names addresses blocked policies authorities reports rounds ledgers revoking") {
+			all += strings.ReplaceAll(statement, "@", table)
+		}
+		return all
+	}
+	check(r.t, postgres.Exec(r.database, "SELECT FROM head FOR UPDATE;"+forEachTable("CREATE TABLE old_@ AS TABLE @;")))
+	return func() {
+		check(r.t, postgres.Exec(r.database, "UPDATE head SET seq = (SELECT max(seq) FROM old_changes);"+forEachTable("DELETE FROM @; INSERT INTO @ TABLE old_@;")))
+	}
+}
+
 // changeAfterBackup makes a change of each kind, once backUp has run. It returns a check that none is lost.
 func changeAfterBackup(t *testing.T, r *rig, backUp func()) (noneLost func()) {
 	spent, withdrawn := r.token(), r.token()
@@ -83,17 +104,9 @@ func TestADatabaseThatIsRolledBackUnderARunningAuthority(t *testing.T) {
 	r := newRig(t)
 	r.database = newDatabase(t)
 	r.serve().lighthouse()
-	forEachTable := func(statement string) (all string) {
-		for table := range strings.FieldsSeq("changes hosts tokens settings names addresses blocked policies authorities reports") {
-			all += strings.ReplaceAll(statement, "@", table)
-		}
-		return all
-	}
-	noneLost := changeAfterBackup(t, r, func() {
-		check(t, postgres.Exec(r.database, "SELECT FROM head FOR UPDATE;"+forEachTable("CREATE TABLE old_@ AS TABLE @;")))
-	})
-	// So does a replica that was behind look, once it has taken over.
-	check(t, postgres.Exec(r.database, "UPDATE head SET seq = (SELECT max(seq) FROM old_changes);"+forEachTable("DELETE FROM @; INSERT INTO @ TABLE old_@;")))
+	var rollBack func()
+	noneLost := changeAfterBackup(t, r, func() { rollBack = r.copyTables() })
+	rollBack()
 	noneLost()
 }
 

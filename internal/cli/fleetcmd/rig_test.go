@@ -16,11 +16,13 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"laneway/internal/cli/certcmd"
 	"laneway/internal/config"
@@ -98,7 +100,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", "12"); err != nil { // the tests mostly wait
+	if err := flag.Set("test.parallel", "24"); err != nil { // the tests mostly wait
 		panic(err)
 	}
 	m.Run()
@@ -120,6 +122,7 @@ type rig struct {
 	dir      string
 	database string // for --database
 	listen   string
+	isOwn    func(netip.Addr) bool
 	ahead    *atomic.Int64 // how far the authority's clock is, as a time.Duration
 	log      *slog.Logger
 	stop     func()
@@ -134,7 +137,8 @@ func newRig(t testing.TB, initFlags ...string) *rig {
 }
 
 func emptyRig(t testing.TB) *rig {
-	return &rig{t: t, dir: t.TempDir(), listen: ownLoopback(), ahead: new(atomic.Int64), log: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))}
+	log := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	return &rig{t: t, dir: t.TempDir(), listen: ownLoopback(), isOwn: netip.Addr.IsLoopback, ahead: new(atomic.Int64), log: log}
 }
 
 var loopbacks atomic.Uint32
@@ -209,6 +213,18 @@ func (r *rig) refuses(pattern string, args ...string) {
 	wantError(r.t, err, pattern)
 }
 
+// refusesAll runs some command lines side by side, as each waits before it gives up.
+func (r *rig) refusesAll(pattern string, lines ...string) {
+	var all sync.WaitGroup
+	for _, line := range lines {
+		all.Go(func() {
+			_, err := r.try(strings.Fields(line)...)
+			wantText(r.t, fmt.Sprintf("%.30s: %v", line, err), pattern)
+		})
+	}
+	all.Wait()
+}
+
 func (r *rig) token(flags ...string) string {
 	r.t.Helper()
 	return strings.TrimSpace(r.run(append([]string{"token"}, flags...)...))
@@ -231,10 +247,10 @@ func (r *rig) serveTrusting(trustDatabase bool) *rig {
 	check(r.t, err)
 	keys, _, err := f.setUp(r.database)
 	check(r.t, err)
-	listener, err := net.Listen("tcp", r.listen)
+	listener, err := (&net.ListenConfig{Control: sharePort}).Listen(r.t.Context(), "tcp", r.listen)
 	check(r.t, err)
 	r.listen = listener.Addr().String()
-	o := authority.Options{Store: f.Store, Keys: keys, Addresses: make([]config.HostPort, 1), IsOwn: netip.Addr.IsLoopback, TrustDatabase: trustDatabase, Log: r.log, Now: r.now}
+	o := authority.Options{Store: f.Store, Keys: keys, Addresses: make([]config.HostPort, 1), IsOwn: r.isOwn, TrustDatabase: trustDatabase, Log: r.log, Now: r.now}
 	check(r.t, o.Addresses[0].UnmarshalText([]byte(r.listen)))
 	r.stop = background(r.t, func(ctx context.Context) {
 		if err := errors.Join(authority.Serve(ctx, listener, o), f.Store.Close()); err != nil && ctx.Err() == nil {
@@ -242,6 +258,12 @@ func (r *rig) serveTrusting(trustDatabase bool) *rig {
 		}
 	})
 	return r
+}
+
+// sharePort lets an authority start again while a process that another test has just forked still holds its last listener.
+func sharePort(_, _ string, c syscall.RawConn) (err error) {
+	closed := c.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+	return errors.Join(closed, err)
 }
 
 // background runs f until stop is called or the test ends.

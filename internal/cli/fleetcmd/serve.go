@@ -54,7 +54,7 @@ has handed back whatever it lacks. 'laneway fleet status' names those that it wa
 	f.StringVar(&o.listen, "listen", ":4280", "the `ADDR:PORT` to listen on")
 	f.StringSliceVar(&o.advertise, "advertise", nil, "each `HOST[:PORT]` at which hosts reach it, if not at this machine's own addresses")
 	f.StringVar(&o.database, "database", "", "a PostgreSQL `URL`, or fleet.db to leave one that is gone for good")
-	f.BoolVar(&o.trustDatabase, "trust-database", false, "go on without the lighthouses that have not answered within 7 s of this start")
+	f.BoolVar(&o.trustDatabase, "trust-database", false, "go on without the lighthouses that do not answer, once the running hosts have had time to report")
 	return cmd
 }
 

@@ -52,6 +52,8 @@ func (c *census) fleetProblems(ca cert.Certificate) []protocol.Problem {
 	}
 	if left := ca.NotAfter().Sub(c.now); stageOf(c.trust) != Settled {
 		found.add("ca", warning, "laneway fleet rotate-ca", "A change of CA has not been finished.")
+	} else if c.trust.In(store.CASigning).KeyIsLost() {
+		found.add("ca", failure, "laneway fleet rotate-ca", "The CA's key was lost in a restore, so no host can join or renew.")
 	} else if left < min(caNotice, keyring.Lifetime(ca)/4) {
 		found.add("ca", severityOf(left), "laneway fleet rotate-ca", "The CA %s, and no certificate outlasts it.", expiry(left))
 	}

@@ -19,6 +19,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/keyring"
+	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/store"
 )
 
@@ -39,7 +40,7 @@ type Options struct {
 
 type authority struct {
 	Options
-	started     time.Time
+	waiver      waiver
 	presence    presence
 	failures    failures
 	witnesses   witnesses
@@ -64,8 +65,16 @@ type authority struct {
 // Serve answers hosts on a TCP listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, o Options) error {
 	a := &authority{
-		Options: o, started: time.Now(), row: store.Authority{ID: rand.Text(), Addresses: o.Addresses},
+		Options: o, row: store.Authority{ID: rand.Text(), Addresses: o.Addresses},
 		presence: presence{hosts: map[string]*visitor{}}, witnesses: witnesses{lastPages: map[string]lastPage{}, unwritten: map[string]progress{}},
+	}
+	if o.TrustDatabase {
+		last, err := store.Read(ctx, o.Store, func(tx *store.Tx) (*policy.Signed, error) { return tx.Policy(o.Keys.Public(), nil) })
+		if err != nil {
+			return err
+		}
+		a.waiver.began, a.waiver.addresses = time.Now(), o.Addresses
+		a.waiver.see(last)
 	}
 	if err := a.step(ctx); err != nil {
 		return err

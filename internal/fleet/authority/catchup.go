@@ -16,8 +16,6 @@ const (
 	secondOpinion = 2 * time.Second
 	// catchUpWait is how long a request waits for the authority to catch up.
 	catchUpWait = secondOpinion + time.Second
-	// rollCall is how long the running hosts take to find an authority that has come back, and to show what they have.
-	rollCall = 7 * time.Second
 )
 
 // stage is how far an authority can rely on its database.
@@ -68,12 +66,12 @@ func (a *authority) catchUp(tx *store.Tx) (standing, error) {
 			return standing{}, err
 		}
 		if !answers.Complete() {
-			if !a.TrustDatabase || time.Since(a.started) < rollCall {
+			if !a.waiver.grants() {
 				return a.meanwhile(tx, round, answers)
 			}
 			a.Log.Warn("The database is trusted without the word of every lighthouse", "silent", answers.Silent, "emptied", answers.Emptied)
 		}
-		if err := tx.EndRound(round); err != nil {
+		if err := tx.EndRound(round, a.Now()); err != nil {
 			return standing{}, err
 		}
 	}
@@ -115,7 +113,7 @@ func (a *authority) meanwhile(tx *store.Tx, round store.Round, answers store.Ans
 	}
 	revoking, err := tx.Revoking()
 	last, _ := a.standing.load()
-	switch urgent := !restored && len(revoking) > 0; {
+	switch urgent := !restored && len(revoking) > 0 || a.waiver.publishes(); {
 	case last.round != round.ID || !answers.Vouched && !urgent:
 		a.publishFrom = time.Now().Add(secondOpinion)
 	case time.Now().Before(a.publishFrom):

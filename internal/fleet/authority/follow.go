@@ -83,7 +83,9 @@ func (a *authority) write(ctx context.Context) error {
 		return err
 	}
 	a.row, a.nudges = b.row, b.nudges
-	a.TrustDatabase = a.TrustDatabase && b.standing.stage != granting
+	if b.standing.stage == granting {
+		a.waiver.end()
+	}
 	a.presence.written(b.reports)
 	a.witnesses.written(b.progress)
 	a.confirmed.store(b.confirmed)

@@ -140,6 +140,7 @@ func (a *authority) takePolicy(ctx context.Context, from caller, r *protocol.Res
 	if err != nil {
 		return protocol.Refuse(http.StatusBadRequest, "%v", err)
 	}
+	a.waiver.see(shown)
 	return a.Store.Update(ctx, func(tx *store.Tx) error {
 		before := tx.Head()
 		if err := cmp.Or(tx.MergePolicy(shown, a.Now()), tx.Nudge()); err != nil || tx.Head() == before {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Round is one catching up of the database with the lighthouses' ledgers. One begins whenever
@@ -32,7 +33,7 @@ func (tx *Tx) BeginRound() (Round, error) {
 }
 
 // EndRound declares the database the newest. A lighthouse that has not answered is taken for gone, until it returns.
-func (tx *Tx) EndRound(r Round) error {
+func (tx *Tx) EndRound(r Round, now time.Time) error {
 	keepers, err := tx.Keepers()
 	if err != nil {
 		return err
@@ -43,11 +44,18 @@ func (tx *Tx) EndRound(r Round) error {
 			return err
 		}
 	}
-	if err := tx.SetRestored(false); err != nil {
+	r.Over = true
+	if err := tx.putRound(r); err != nil {
 		return err
 	}
-	r.Over = true
-	return tx.putRound(r)
+	if restored, err := tx.Restored(); err != nil || !restored {
+		return err
+	}
+	// An ephemeral host that has lapsed is gone from the ledgers, which cannot say that it was revoked or its address leased again.
+	if _, err := tx.DropExpired(now); err != nil {
+		return err
+	}
+	return tx.SetRestored(false)
 }
 
 // Suspect is for a database that a ledger has shown to be old. It waits for every lighthouse, also those that it had given up.

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"time"
 
 	_ "modernc.org/sqlite" // the driver
 )
@@ -26,3 +27,24 @@ func OpenSQLite(path string) (*sql.DB, error) {
 	options := url.Values{"_txlock": {"immediate"}, "_pragma": {"busy_timeout(10000)", "journal_mode(WAL)", "synchronous(FULL)", "foreign_keys(ON)"}}
 	return sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: options.Encode()}).String())
 }
+
+const (
+	// SQLite has no queue: a writer in another process tries again every 100 ms, and must find the file free.
+	pauseForOthers = 120 * time.Millisecond
+	longestStreak  = time.Second
+)
+
+// streak is a run of transactions with no pause between them, as in a crowd of joins.
+type streak struct{ began, ended time.Time }
+
+// giveWay comes before a transaction, and pauses a streak that would keep a revocation waiting.
+func (s *streak) giveWay() {
+	if time.Since(s.began) > longestStreak {
+		time.Sleep(pauseForOthers - time.Since(s.ended))
+	}
+	if time.Since(s.ended) >= pauseForOthers {
+		s.began = time.Now()
+	}
+}
+
+func (s *streak) end() { s.ended = time.Now() }

@@ -38,6 +38,7 @@ type Store struct {
 	db *sql.DB
 	// writer queues this process's writers, which SQLite would have sleep and try again.
 	writer *semaphore.Weighted
+	streak streak // the writer's
 	// readers have a queue of their own, so that a crowd of them keeps no connection from a writer.
 	readers *semaphore.Weighted
 	dialect
@@ -159,6 +160,10 @@ func (s *Store) update(ctx context.Context, f func(*Tx) error) error {
 		return err
 	}
 	defer s.writer.Release(1)
+	if s.engine == InSQLite {
+		s.streak.giveWay()
+		defer s.streak.end()
+	}
 	return s.transact(ctx, writing, withHead(s.readHead+s.forUpdate, f))
 }
 

@@ -13,9 +13,12 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"laneway/internal/lab"
 )
 
 const (
@@ -44,6 +47,22 @@ func New(dir string) (*Server, error) {
 		return nil, fmt.Errorf("initdb: %w\n%s", err, out)
 	}
 	return s, s.Start()
+}
+
+// ForTest starts a server that ends with a test.
+func ForTest(t testing.TB) *Server {
+	t.Helper()
+	dir, remove, err := lab.TempDir()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = remove() })
+	s, err := New(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.Crash)
+	return s
 }
 
 func (s *Server) command(name string, args ...string) *exec.Cmd {

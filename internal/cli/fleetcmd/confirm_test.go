@@ -1,0 +1,112 @@
+package fleetcmd
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestNoCommandSucceedsWithoutALedger(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, token := r.lighthouse(), r.token()
+	server, lost := r.add("server", "--groups", "admin").start(), r.add("lost")
+	rules := r.rules("relays:", "relays: []")
+	north.stopAndAwait()
+	r.refusesAll("let north reach the authority, or revoke",
+		"token", "token withdraw "+token, "revoke lost", "groups server guest", "policy "+rules, "rotate-ca --force")
+	if p := r.policy(); server.admits(lost.cert()) || p.Blocks(server.cert()) || len(p.Trusted) != 1 {
+		t.Errorf("the policy has %d CAs and blocks %q, where only the revocation should be in force", len(p.Trusted), p.Blocklist)
+	}
+	wantText(t, r.run("token", "list"), `\AID .*\n\z`)
+	wantText(t, r.run("status"), "wait until a lighthouse can store them", "let north reach")
+	r.run("export", "server") // whose certificate the ledger has
+	north.start()
+	r.run("revoke", "lost")
+	r.run("token", "withdraw", token)
+}
+
+func TestARenewalIsGivenOutOnceALedgerHasIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north := r.lighthouse()
+	a, held := r.joinByHand("a", "--lifetime", "100h")
+	north.stop()
+	r.ahead.Store(int64(60 * time.Hour))
+	if update, err := a.Sync(t.Context(), held); err != nil || update.Certificate != "" {
+		t.Fatalf("with no lighthouse it got %+v, %v", update, err)
+	}
+	north.start().await("storing the renewal", func() bool {
+		update, err := a.Sync(t.Context(), held)
+		return err == nil && update.Certificate != ""
+	})
+}
+
+func TestALighthouseBesideTheDatabaseIsNoSecondCopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.isOwn = func(netip.Addr) bool { return false }
+	north, south := r.serve().twoLighthouses()
+	shared, _, _ := net.SplitHostPort(r.listen)
+	r.run("policy", r.rules("192.0.2.1", shared))
+	r.awaitEveryLedger()
+	token, backup := r.token(), r.backUp()
+	south.stop()
+	r.refuses("let south reach the authority", "token", "withdraw", token)
+
+	// So the first machine can be lost whole.
+	south.start()
+	noneLost := changeAfterBackup(t, r, func() {})
+	north.stop()
+	check(t, os.RemoveAll(north.file("state")))
+	r.restore(backup).serve()
+	north.launch()
+	noneLost()
+}
+
+func TestALaterHistoryConfirmsNoJoinThatWasRolledBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.database = newDatabase(t)
+	north, token := r.serve().lighthouse(), r.token()
+	rollBack, a := r.copyTables(), r.applicant(token)
+	north.stop()
+	joined := make(chan error, 1)
+	background(t, func(ctx context.Context) {
+		_, err := a.join(ctx, "lost")
+		joined <- err
+	})
+	north.await("waited for", func() bool { return r.row("lost").Joined })
+	rollBack()
+	north.launch()
+	if r.token(); <-joined == nil {
+		t.Errorf("the join is confirmed, and its row is %+v", r.row("lost"))
+	}
+}
+
+func TestALighthouseWithTheOnlyCopyStaysInTheRules(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	_, south := r.twoLighthouses()
+	south.stop()
+	r.add("late")
+	withoutNorth := r.rules("  north:", "#  north:")
+	r.refuses("let south reach the authority first", "policy", withoutNorth)
+	south.start()
+	r.awaitEveryLedger()
+	r.run("policy", withoutNorth)
+}
+
+func TestAHostHasItsNewGroupWhenTheCommandReturns(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.lighthouse()
+	laptop := r.add("laptop", "--groups", "staff").start()
+	if wantText(t, r.run("groups", "laptop", "staff,admin"), "on 2 of 2 hosts"); !slices.Contains(laptop.cert().Groups(), "admin") {
+		t.Errorf("it has the groups %q", laptop.cert().Groups())
+	}
+}

@@ -1,0 +1,229 @@
+package fleetcmd
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/protocol"
+	"laneway/internal/pki"
+)
+
+// snapshot copies the disk of an authority, and restarts it.
+func (r *rig) snapshot() string {
+	r.stop()
+	dir := r.t.TempDir()
+	check(r.t, os.CopyFS(dir, os.DirFS(r.dir)))
+	r.serve().policy()
+	return dir
+}
+
+func TestAStaleLighthouseDoesNotVouchForASnapshot(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, south := r.twoLighthouses()
+	early, snapshot := r.token(), ""
+	noneLost := changeAfterBackup(t, r, func() { snapshot = r.snapshot(); south.stop() })
+	north.stop()
+	r.restore(snapshot).serve()
+	south.start()
+	r.signsNothing(early)
+	wantText(t, r.run("status"), "let north reach the authority.*--trust-database")
+	north.launch()
+	noneLost()
+}
+
+func TestARevocationDoesNotWaitForADeadLighthouse(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, south := r.twoLighthouses()
+	server, first, second := r.add("server").start(), r.add("first"), r.add("second")
+	north.stop()
+	r.stop()
+	if r.serve().run("revoke", "first"); south.admits(first.cert()) {
+		t.Error("one ledger is not enough")
+	}
+	south.stop()
+	r.stop()
+	r.serve().refuses("not yet safe", "revoke", "second")
+	server.await("refusing it", func() bool { return !server.admits(second.cert()) })
+
+	// That is also how to be rid of one.
+	south.start()
+	r.run("revoke", "north")
+	r.add("next")
+}
+
+func TestASecondRestoreGetsTheLedgerAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, south := r.twoLighthouses()
+	var first, second string
+	noneLost := changeAfterBackup(t, r, func() { first, second = r.backUp(), r.backUp(); south.stop() })
+	r.restore(first).serve()
+	north.await("done with handing back", func() bool { return r.row("late").Joined && r.row("north").Online })
+	r.restore(second).serve()
+	south.launch()
+	noneLost()
+}
+
+func TestNoCommandBelievesABackup(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, rules := r.lighthouse(), r.rules("relays:", "relays: []")
+	r.add("pc")
+	backup := r.backUp()
+	r.run("revoke", "pc")
+	again, token := r.add("pc", "--name", "pc"), r.token()
+	r.add("late")
+	north.stop()
+	r.restore(backup).serve().refusesAll("let north reach the authority",
+		"policy", "policy "+rules, "export", "revoke pc", "revoke late", "token", "token withdraw "+token, "rotate-ca")
+	wantText(t, r.run("token", "list"), "may be out of date")
+	north.launch()
+	if !r.policy().Blocks(again.cert()) {
+		t.Error("the revocation has missed the key that the backup lacked")
+	}
+}
+
+// restoreWithoutLedger loses the only lighthouse with the authority.
+func (r *rig) restoreWithoutLedger(backup string, north *host) {
+	north.stop()
+	r.restore(backup).serveTrusting(true)
+}
+
+func TestTrustDatabaseLeasesNoRunningHostsAddress(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, token, backup := r.lighthouse(), r.token(), r.backUp()
+	running := r.add("running")
+	r.restoreWithoutLedger(backup, north)
+	r.signsNothing(token) // a host may be so long between two tries
+	running.launch()
+	if addrOf(r.newHost().join(token).cert()) == addrOf(running.cert()) {
+		t.Error("an address is leased twice")
+	}
+}
+
+func TestTrustDatabaseLastsUntilTheLighthouseReturns(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, token := r.lighthouse(), r.token()
+	r.restoreWithoutLedger(r.dir, north)
+	r.add("meanwhile")
+	r.stop()
+	r.serve().add("after-a-restart")
+	r.stop()
+	r.serveTrusting(true)
+	north.start().await("keeping the ledger again", func() bool { return len(r.status().Problems) == 0 })
+	north.stop()
+	_, err := r.applicant(token).join(t.Context(), "unsafe")
+	wantError(t, err, "until a lighthouse has stored it")
+}
+
+func TestTrustDatabaseRenewsNoHostThatAnotherKnowsToBeRevoked(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north := r.lighthouse()
+	thief, held := r.joinByHand("thief", "--lifetime", "100h")
+	r.add("server").start()
+	backup := r.backUp()
+	r.ahead.Store(int64(200 * time.Hour)) // so that the only certificate in the backup is on no blocklist
+	_, err := thief.Sync(t.Context(), held)
+	check(t, err)
+	r.run("revoke", "thief")
+	r.restoreWithoutLedger(backup, north)
+	r.awaitSigning()
+	_, err = thief.Sync(t.Context(), held)
+	wantError(t, err, "has been revoked")
+}
+
+func TestTrustDatabaseBringsBackNoCAThatAHostKnowsToBeRetired(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, server := r.lighthouse(), r.add("server").start()
+	old, token, backup := server.cert(), r.token(), r.backUp()
+	r.rotate()
+	r.restoreWithoutLedger(backup, north)
+	r.awaitSigning()
+	wantError(t, r.newHost().tryJoin(token), "run 'laneway fleet rotate-ca'")
+	wantText(t, r.run("status"), "key was lost", "laneway fleet rotate-ca")
+	r.stop()
+	r.serve()
+	server.await("back", func() bool { return r.row("server").Online })
+	if r.rotate(); server.admits(old) || !server.admits(r.newHost().join(token).cert()) {
+		t.Errorf("the fleet trusts %s", r.policy().CAs)
+	}
+}
+
+func TestEntriesThatAHostHandsBackStillLapse(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, backup := r.lighthouse(), r.backUp()
+	laptop := r.add("laptop").start()
+	var entries []string
+	for _, hours := range []int{1, 3} {
+		entries = append(entries, pki.Fingerprint(r.add(fmt.Sprint("spot-", hours), "--ephemeral", "--lifetime", fmt.Sprint(hours, "h")).cert()))
+	}
+	r.run("revoke", "spot-1", "spot-3")
+	laptop.stop()
+	r.ahead.Store(int64(2 * time.Hour))
+	r.restoreWithoutLedger(backup, north)
+	laptop.start()
+	if r.awaitSigning(); !slices.Equal(r.policy().Blocklist, entries[1:]) {
+		t.Errorf("of %q, the blocklist has %q", entries, r.policy().Blocklist)
+	}
+	if r.ahead.Store(int64(4 * time.Hour)); len(r.policy().Blocklist) > 0 {
+		t.Errorf("the blocklist keeps %q", r.policy().Blocklist)
+	}
+}
+
+func TestAnEphemeralHostOutlastsAnOutageOfTheAuthority(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	spot := r.add("spot", "--ephemeral")
+	r.stop()
+	r.ahead.Store(int64(2 * ephemeralLifetime))
+	r.serve().policy()
+	spot.renew(2 * ephemeralLifetime)
+}
+
+func TestARestoreRevivesNoEphemeralHostThatWasRevokedAndForgotten(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.lighthouse()
+	thief, held := r.joinByHand("thief", "--ephemeral")
+	backup := r.backUp()
+	r.run("revoke", "thief")
+	r.ahead.Store(int64(2 * ephemeralLifetime))
+	r.run("policy", r.rules("relays:", "relays: []"))
+	r.restore(backup).serve().policy()
+	_, err := thief.Sync(t.Context(), held)
+	wantStatus(t, err, http.StatusForbidden)
+}
+
+func TestTrustDatabaseAtANewAddressWaitsUntilHostsCanKnowThat(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, backup := r.lighthouse(), r.backUp()
+	before := r.policy().Serial
+	r.listen = ownLoopback()
+	r.restoreWithoutLedger(backup, north)
+	var first *admin.Status
+	north.await("offered a policy with the address", func() bool { first = r.status(); return first.Serial > before })
+	wantText(t, fmt.Sprint(first.Problems), "signs nothing until")
+	r.awaitSigning()
+}
+
+// joinByHand returns a host that makes its own requests, and the one that it would make.
+func (r *rig) joinByHand(name string, tokenFlags ...string) (*applicant, protocol.Sync) {
+	a := r.applicant(r.token(tokenFlags...))
+	joined, err := a.join(r.t.Context(), name)
+	check(r.t, err)
+	return a, protocol.Sync{Certificate: joined.Certificate, Header: joined.Policy[:policy.HeaderLen]}
+}
