@@ -1,8 +1,11 @@
 package firewall
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"laneway/internal/knownbug"
 )
 
 func TestOnlyTheSameKeyTakesADepartedPeersFlows(t *testing.T) {
@@ -27,4 +30,20 @@ func TestOnlyTheSameKeyTakesADepartedPeersFlows(t *testing.T) {
 			t.Error("a departed peer outlasts its flows")
 		}
 	}
+}
+
+func TestARenamedPeerKeepsItsFlowsAcrossAnUpgrade(t *testing.T) {
+	host := webHost
+	host.Name = "next"
+	renamed := PeerOf(ca.Peer(host))
+	renamed.key = web.key
+	r, next := newRig(t, plainHost, outboundOnly), newRig(t, plainHost, outboundOnly)
+	r.expect(Allow, Outbound, web, "udp 10.0.0.1:1 10.0.0.2:2")
+	r.Depart(web)
+	next.Inherit(r.Save(r.now), r.now)
+	var symptom error
+	if !next.AwaitsFlows(renamed) {
+		symptom = errors.New("the successor has no flows for the peer")
+	}
+	knownbug.Always(t, "renamed-peer-loses-flows", symptom)
 }

@@ -1,10 +1,12 @@
 package plane_test
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet"
 	"laneway/internal/packet/packettest"
@@ -137,13 +139,8 @@ func TestConnectionStaysWithItsStandInWhateverHasRestarted(t *testing.T) {
 
 func TestConnectionWaitsForItsOwnGatewayToRestart(t *testing.T) {
 	for _, returns := range []bool{true, false} {
-		s, own, _ := awaitGateway(t)
+		s, own := connectAndLoseGateway(t)
 		a, w := s.from, s.from.w
-		first := w.connect(a, own, true, 0)
-		s.sendSegment(packet.SYN)
-		own.read(bareSegment(s.dst, s.src, packet.SYN|packet.ACK))
-		w.flow()
-		a.RemoveTunnel(first.ab)
 		if s.sendSegment(packet.ACK) != nil {
 			t.Error("it moved as soon as its gateway lost its tunnel")
 		}
@@ -185,4 +182,26 @@ func (s *stream) idle() {
 
 func bareSegment(src, dst netip.AddrPort, flags uint8) []byte {
 	return offloadtest.Super(packettest.TCP(src, dst, packettest.Segment{Flags: flags}), 0)
+}
+
+func TestWhatWaitsForAStoppedGatewayLeavesWhenTheWaitEnds(t *testing.T) {
+	s, _ := connectAndLoseGateway(t)
+	w := s.from.w
+	s.sendSegment(packet.ACK)
+	var symptom error
+	if w.pass(1500 * ms); len(w.take()) == 0 {
+		symptom = errors.New("the segment waits for TCP's next retry")
+	}
+	knownbug.Always(t, "late-gateway-takes-its-flows-back", symptom)
+}
+
+func connectAndLoseGateway(t *testing.T) (*stream, *host) {
+	s, own, _ := awaitGateway(t)
+	a, w := s.from, s.from.w
+	first := w.connect(a, own, true, 0)
+	s.sendSegment(packet.SYN)
+	own.read(bareSegment(s.dst, s.src, packet.SYN|packet.ACK))
+	w.flow()
+	a.RemoveTunnel(first.ab)
+	return s, own
 }

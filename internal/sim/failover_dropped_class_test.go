@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 )
 
@@ -52,5 +53,18 @@ func TestClassesThatAllArriveMoveNoLane(t *testing.T) {
 		}
 		s.run(time.Minute)
 		s.want(call.From.Stats().Lanes.Searches == 0, "the lane moved %d times", call.From.Stats().Lanes.Searches)
+	})
+}
+
+func TestPathThatDropsARareClassIsLeft(t *testing.T) {
+	withCallBesideAHeavyFlow(t, func(s scene, call, _ *sim.Flow) {
+		call.Stop()
+		rare := s.AddFlow(call.From, call.To, second, 200)
+		rare.DSCP = expeditedClass
+		s.run(promise)
+		faulty := rare.Link
+		s.Net.Tap = func(d sim.Datagram) bool { return d.DSCP != expeditedClass || s.Net.LinkOf(d.From, d.To) != faulty }
+		s.run(4 * promise)
+		knownbug.Sometimes(s, "one-class-is-dropped", stalledOver(second+promise, rare))
 	})
 }

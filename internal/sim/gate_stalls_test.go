@@ -8,6 +8,7 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -82,5 +83,19 @@ func TestDistantOldNebulaThatRefusesOurRenewalStillGetsData(t *testing.T) {
 		s.run(10 * second)
 		s.stallsAtMost(2*second, flows)
 		s.nothingLost(flows)
+	})
+}
+
+func TestIdlePairFindsTheOnePathOfEightThatIsLeft(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		s.introduce(a, b)
+		s.run(time.Minute)
+		alive := (s.Net.LinkOf(a.Listen(), b.Listen()) + 1) % len(s.Net.Links)
+		for i := range s.Net.Links {
+			s.Net.Links[i].Dead = i != alive
+		}
+		flow := s.AddFlow(a, b, 10*ms, 200)
+		s.run(2 * promise)
+		knownbug.Sometimes(s, "echoes-take-dead-paths", overdue(flow))
 	})
 }

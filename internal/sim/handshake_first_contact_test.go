@@ -155,18 +155,20 @@ func (s scene) callSilentRelay(n int, idle time.Duration) int {
 
 // Its notice of the caller draws no answer, so it does not see the loss.
 func TestLighthousesNoticeLeavesADeadPath(t *testing.T) {
-	eachSeed(t, func(s scene) {
-		beacon, a, b := s.AddHost("lighthouse"), s.AddHost("a"), s.AddHost("b")
-		for _, h := range []*sim.Host{a, b} {
-			h.UseLighthouse(beacon)
-			s.shelter(h, sim.PreservingNAT)
-		}
-		s.startAll()
-		s.run(12 * second)
-		dead := beacon.Peer(b).Remote
-		s.Net.Tap = func(d sim.Datagram) bool { return d.From != beacon.Listen() || d.To != dead }
-		flow := s.AddFlow(a, b, 100*ms, 100)
-		s.run(5 * promise)
-		s.check(overdue(flow))
-	})
+	eachSeed(t, func(s scene) { s.check(s.callAsTheNoticesPathDies(s.AddHost("lighthouse"))) })
+}
+
+func (s scene) callAsTheNoticesPathDies(beacon *sim.Host) error {
+	a, b := s.AddHost("a"), s.AddHost("b")
+	for _, h := range []*sim.Host{a, b} {
+		h.UseLighthouse(beacon)
+		s.shelter(h, sim.PreservingNAT)
+	}
+	s.startAll()
+	s.run(12 * second)
+	dead := beacon.Peer(b).Remote
+	s.Net.Tap = func(d sim.Datagram) bool { return d.From != beacon.Listen() || d.To != dead }
+	flow := s.AddFlow(a, b, 100*ms, 100)
+	s.run(5 * promise)
+	return overdue(flow)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -171,6 +172,7 @@ func TestReceiverReportsAnAddressThatChangesLateInAnOutage(t *testing.T) {
 		b.Move(netip.MustParseAddr("203.0.113.77"))
 		s.Net.Tap = nil
 		s.resume(15*second, []*sim.Flow{flow})
+		knownbug.Sometimes(s, "renumbered-receiver-tells-nobody", stalledOver(9*second+promise, flow))
 	})
 }
 

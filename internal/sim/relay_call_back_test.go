@@ -3,6 +3,7 @@ package sim_test
 import (
 	"testing"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
 	"laneway/internal/sim"
@@ -72,5 +73,15 @@ func TestIdlePairIsNotCalledWhenItsRelayIsClosed(t *testing.T) {
 		a.Do(func(m *mesh.Mesh, now mono.Time) { s.check(m.ClosePeer(hub.Addr, now)) })
 		s.run(second)
 		s.want(a.Peer(b).Tunnels == 0, "the tunnel was made again")
+	})
+}
+
+func TestRestartedHostCallsBackByItsRelay(t *testing.T) {
+	calledByRelay(t, func(s scene, _, sheltered *sim.Host, flow *sim.Flow, _ *bool) {
+		sheltered.Stop()
+		s.run(second)
+		sheltered.Start()
+		s.run(5 * promise)
+		knownbug.Always(s, "relayed-host-cannot-call-back", stalledOver(second+promise, flow))
 	})
 }

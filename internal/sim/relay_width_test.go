@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -344,5 +345,21 @@ func TestRelayedPairStopsSlicingOnAWideHop(t *testing.T) {
 		s.run(second)
 		s.want(whole >= flow.Sent-before, "%d of %d packets left whole", whole, flow.Sent-before)
 		s.nothingLost([]*sim.Flow{flow})
+	})
+}
+
+func TestFragmentedFramesLeaveAPathThatOnlyTheyTake(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, _ := s.addRelayedPair()
+		b.Nebula = true
+		fragmentsPass := true
+		s.Net.Tap = func(d sim.Datagram) bool {
+			return d.To.Addr() != b.Public || len(d.Data) <= 1300+wire.Overhead || fragmentsPass // a router hashes no fragment by its ports
+		}
+		long := s.fillFrames(a, b)[0]
+		s.run(promise)
+		fragmentsPass = false
+		s.run(2 * promise)
+		knownbug.Always(s, "frames-that-fit-no-path", overdue(long))
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/nstest"
 )
 
@@ -124,4 +125,20 @@ func TestAHostThatReservesEveryPortStillHasAPool(t *testing.T) {
 	if got := listen(t, opts).Numbers(); len(got) < 2 {
 		t.Errorf("the ports are %v", got)
 	}
+}
+
+func TestTheKernelKeepsOurDatagramsOffANewLinkThatAPatternForbids(t *testing.T) {
+	nstest.Enter(t)
+	opts := options()
+	opts.Host = netip.IPv4Unspecified()
+	p := listen(t, opts)
+	if err := p.Forbid([]string{"eth[12]"}, nil); err != nil {
+		t.Fatal(err)
+	}
+	addLink(t, 2)
+	var symptom error
+	if p.NewWriter().Write(Route{To: netip.MustParseAddrPort("198.51.100.1:9")}, []GSOBatch{{Data: []byte{1}}}) == 0 {
+		symptom = errors.New("a datagram left by eth2")
+	}
+	knownbug.Always(t, "never-link-carries-for-a-moment", symptom)
 }

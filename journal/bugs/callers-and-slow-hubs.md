@@ -26,3 +26,5 @@ A call to a lighthouse or relay is always so patient, even while data waits for 
 Widening those calls was rejected, by reading: when a site restarts, each of 900 hosts would cost a slow Nebula lighthouse 60 more key exchanges.
 
 **Tests.** `TestCalmFirstContactPassesDeadPaths` and `TestSlowNebulaHubHearsNoMoreFromUsThanFromNebulas`.
+
+**Still open.** `TestFirstContactByANebulaLighthousePassesDeadPaths` shows what is left, as an expected failure.

@@ -21,3 +21,5 @@ Doing so only once the base has surely failed gave 0.41 s and 3, or 0.57 s and 4
 **Left.** Those three lasted for the 9 s of the run, and were not traced. It is about the share that `path.Shared` accepts: a silent peer is tried on 42 ports, and then on two in each round.
 
 **Test.** `TestBothEndsMoveToTheOnePathThatEachHasFound` took 2.2 s on one seed of three and failed on the others. It now takes 0.2 s.
+
+**Still open.** `TestIdlePairFindsTheOnePathOfEightThatIsLeft` shows what is left, as an expected failure. It did so on 5 seeds of 1,000.

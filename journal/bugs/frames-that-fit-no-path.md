@@ -25,3 +25,5 @@ The hop's path died 0.1 s after the frame, at a round trip of 380 ms. The failov
 **Fix.** Spares are proved at the tunnel's own size again, and the path MTU rises for frames only once a search has proved it.
 
 **Test.** `TestHopFailsOverThoughItsFramesFitNoPath`. The script now takes 1.6 s.
+
+**Still open.** `TestFragmentedFramesLeaveAPathThatOnlyTheyTake` shows what is left, as an expected failure.

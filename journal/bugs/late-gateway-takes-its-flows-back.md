@@ -43,3 +43,5 @@ Staying with a stand-in that has not answered would keep a SYN's retries on one 
 
 **Tests.** `TestWhatAFlowHasWaitingGoesFirstByTheStandIn` and `TestConnectionStaysWithTheGatewayThatItBeganBehind`, in `internal/plane`. The second replaces an expected failure that used a UDP flow with no answers.
 `TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer` required that the earlier packets go on waiting, and now requires that none do.
+
+**Still open.** `TestWhatWaitsForAStoppedGatewayLeavesWhenTheWaitEnds` shows what is left, as an expected failure.

@@ -35,3 +35,5 @@ Giving up the owner flag was rejected, by reasoning: the table would outlive a c
 Beside 12 busy loops on two cores, 12 runs of it and 60 shorter ones counted no byte.
 
 **Tests.** `TestANeverLinkCarriesNothingAsItsRouteBecomesTheBest` (e2e), and `TestTheKernelKeepsOurDatagramsOffAForbiddenLink`.
+
+**Still open.** `TestTheKernelKeepsOurDatagramsOffANewLinkThatAPatternForbids` shows what is left, as an expected failure.

@@ -15,3 +15,5 @@ A sender does the same when its path to an idle peer has died. A first version d
 **Left.** A Nebula caller or lighthouse has no such call, and a host without `punchy.punch` has no spare paths.
 
 **Test.** `TestLighthousesNoticeLeavesADeadPath`, in `internal/sim`, stalled for 6.7 to 6.9 s before.
+
+**Still open.** `TestNebulaLighthousesNoticeLeavesADeadPath` shows what is left, as an expected failure.

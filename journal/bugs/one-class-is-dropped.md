@@ -27,3 +27,5 @@ Only the last keeps rising. After four rises with no fall, the lane takes any ot
 **Limit,** by reading. A class that sends under about two packets a second takes over 3 s to be noticed.
 
 **Tests.** `TestPathThatDropsOneClassIsLeft`, which failed before, and the two beside it.
+
+**Still open.** `TestPathThatDropsARareClassIsLeft` shows what is left, as an expected failure.

@@ -15,3 +15,5 @@ there is something to send.
 **Left.** After a restart, the host has no way to that peer, as with Nebula. After a silence [it now has](idle-spoke-is-lost-for-good.md).
 
 **Test.** `TestHostThatWasCalledByItsRelayCallsBackThatWay`, in `internal/sim`. Its outage and its dead relay fail without the fix. Its clean stop and its renewal pass either way, and only the scripts show those.
+
+**Still open.** `TestRestartedHostCallsBackByItsRelay` shows what is left, as an expected failure.

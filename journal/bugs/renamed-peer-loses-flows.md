@@ -22,3 +22,5 @@ and a new host at that address would get the old one's. Keying by public key wou
 The memory is not handed over, so an upgrade between the peer's stop and its start loses it.
 
 **Tests.** `TestFlowsOutliveAPeersNewName` and `TestFlowsOutliveAPeersRestart`, end to end, and `TestOnlyTheSameKeyTakesADepartedPeersFlows`.
+
+**Still open.** `TestARenamedPeerKeepsItsFlowsAcrossAnUpgrade` shows what is left, as an expected failure.

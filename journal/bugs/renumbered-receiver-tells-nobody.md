@@ -28,3 +28,5 @@ With `punchy.respond` there was a second loop: a call back began with a query, w
 Now the doubling gaps go on with updates to the lighthouses, which cost the sender nothing. All silent senders together cause at most one a second. The script takes 4.9 s.
 As the gaps double, the wait can still be as long as the silence before it, up to that interval.
 `TestReceiverReportsAnAddressThatChangesLateInAnOutage` failed on every seed before.
+
+**Still open.** `TestReceiverReportsAnAddressThatChangesLateInAnOutage` shows what is left, as an expected failure.

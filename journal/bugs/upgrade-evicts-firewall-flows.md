@@ -10,3 +10,5 @@ have helped an upgrade from an older release, and the order of insertion differs
 **Limit.** A table that is full to the last few percent can still lose some, as it does to any new flow.
 
 **Test.** `TestATableThreeQuartersFullIsInheritedWhole` in `internal/firewall`.
+
+**Still open.** `TestAFullTableIsInheritedWhole` shows what is left, as an expected failure.
