@@ -175,6 +175,7 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/handover
+            - laneway/internal/statedir
             - laneway/internal/replies
             - laneway/internal/flowcount
             - laneway/internal/underlay

@@ -112,3 +112,15 @@ func (p *parts) lookUp(ctx context.Context, name string, lighthouses []netip.Add
 		return netip.Addr{}, errors.New("no lighthouse answers for names, as Nebula's do not: try its overlay address")
 	}
 }
+
+// storeNames keeps a lighthouse's names on disk until ctx ends. Nobody waits for it, as a slow disk would lengthen an upgrade's pause.
+func (p *parts) storeNames(ctx context.Context) {
+	for {
+		written := p.dns.Store(p.edge.state)
+		select {
+		case <-time.After(sweepPeriod + time.Duration(written)*closesByteTime):
+		case <-ctx.Done():
+			return
+		}
+	}
+}

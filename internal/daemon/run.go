@@ -100,6 +100,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	}
 	if old == nil {
 		p.closeLostTunnels()
+		p.dns.Recall(d.edge.state, mono.Now())
 	}
 	began := func(context.Context) { d.announce(current); d.notify("READY=1") }
 	if old != nil {
@@ -233,6 +234,7 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 		_ = d.edge.device.Remove() // otherwise it goes with its last queue
 	}
 	d.edge.history.save(d.edge.state, d.log.Logger)
+	p.dns.Store(d.edge.state)
 	d.log.Info("Laneway has stopped")
 	return nil, nil
 }

@@ -158,6 +158,7 @@ func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 	state := stopped.mesh.Save(mono.Now())
 	served := stopped.dns.Save(mono.Now())
 	state.Conntrack, state.Served = <-changed, served
+	state.LearnsNames = stopped.dns.Learning(mono.Now())
 	peers := state.NumPeers()
 	state.SendSockets, state.DNS = d.edge.ports.UsedSendSockets(), next.dns
 	if err := next.Transfer(state); err != nil {
@@ -165,7 +166,7 @@ func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 		state.Conntrack, state.Served = stopped.firewall.Save(mono.Now()), served
 		p, err := d.rebuild(next.current, state.Whole())
 		if err != nil { // the state itself may be what the successor refused
-			p, err = d.rebuild(next.current, &handover.State{Conntrack: state.Conntrack, Served: served, DNS: state.DNS})
+			p, err = d.rebuild(next.current, &handover.State{Conntrack: state.Conntrack, Served: served, LearnsNames: state.LearnsNames, DNS: state.DNS})
 		}
 		return p, err
 	}
@@ -253,6 +254,7 @@ func (p *parts) inherit(state *handover.State, peers iter.Seq[*handover.Peer]) e
 		handover.InParts(state.Conntrack, func(part []handover.Conn) { p.firewall.Inherit(part, mono.Now()) })
 	})
 	p.dns.Inherit(state.Served, mono.Now())
+	p.dns.LearnFor(state.LearnsNames, mono.Now())
 	if err := p.heir.Inherit(state, peers, mono.Now()); err != nil {
 		return err
 	}

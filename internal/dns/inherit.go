@@ -10,28 +10,50 @@ import (
 	"laneway/internal/config"
 	"laneway/internal/handover"
 	"laneway/internal/mono"
+	"laneway/internal/pki"
 )
 
 // Save lists the names for the process that replaces this one, as if every host had left by now.
+// The certificates of connected hosts go with their tunnels.
 func (s *Server) Save(now mono.Time) []handover.Name {
-	z := &s.zone
+	departed, connected, _ := s.zone.save(now)
+	return append(departed, connected...)
+}
+
+// save also returns the peer of each connected name.
+func (z *zone) save(now mono.Time) (departed, connected []handover.Name, peers []*pki.Peer) {
 	z.mu.RLock()
 	defer z.mu.RUnlock()
-	saved := make([]handover.Name, 0, len(z.names))
 	for e := z.departed.Front(); e != nil; e = e.Next() {
 		r := e.Value.(*record)
-		saved = append(saved, r.save(r.expires.Sub(now)))
+		departed = append(departed, r.save(r.expires.Sub(now)))
 	}
-	for _, r := range z.names {
-		if r.place == nil {
-			saved = append(saved, r.save(nameLifetime))
+	for _, holders := range z.names {
+		for _, r := range holders {
+			if r.connected() {
+				connected, peers = append(connected, r.save(nameLifetime)), append(peers, r.peer)
+			}
 		}
 	}
-	return saved
+	return departed, connected, peers
 }
 
 func (r *record) save(left time.Duration) handover.Name {
-	return handover.Name{Name: r.name, Addrs: r.addrs, Left: left, Fingerprint: r.fingerprint, NotAfter: r.notAfter}
+	return handover.Name{Name: r.name, Addrs: r.addrs, Left: left, Fingerprint: r.fingerprint, NotBefore: r.notBefore, NotAfter: r.notAfter, CertPEM: r.certPEM}
+}
+
+// Learning returns for how much longer a name that is not known gets SERVFAIL.
+func (s *Server) Learning(now mono.Time) time.Duration {
+	s.zone.mu.RLock()
+	defer s.zone.mu.RUnlock()
+	return max(0, s.zone.learnsUntil.Sub(now))
+}
+
+// LearnFor sets that time.
+func (s *Server) LearnFor(d time.Duration, now mono.Time) {
+	s.zone.mu.Lock()
+	defer s.zone.mu.Unlock()
+	s.zone.learnsUntil = now.Add(d)
 }
 
 // Inherit takes what Save gave. It comes after SetHost, and before PeerUp tells of the hosts whose tunnels were inherited.
@@ -39,12 +61,20 @@ func (s *Server) Inherit(saved []handover.Name, now mono.Time) {
 	z := &s.zone
 	z.mu.Lock()
 	defer z.mu.Unlock()
+	if z.self == nil {
+		return
+	}
 	for _, n := range saved {
-		if z.self != nil && z.names[n.Name] == nil {
-			r := &record{name: n.Name, addrs: n.Addrs, fingerprint: n.Fingerprint, notAfter: n.NotAfter}
-			z.names[n.Name] = r
-			z.expireAt(r, now.Add(n.Left))
+		// 0.2.0 lists every name that an address has had, the latest last.
+		if len(n.Addrs) > 0 {
+			if earlier := z.hostAt(n.Addrs[0]); earlier != nil {
+				z.end(earlier, now)
+			}
 		}
+		r := &record{name: n.Name, fingerprint: n.Fingerprint, notBefore: n.NotBefore, notAfter: n.NotAfter, certPEM: n.CertPEM}
+		z.add(r)
+		z.setAddrs(r, n.Addrs)
+		z.expireAt(r, now.Add(n.Left))
 	}
 }
 

@@ -67,7 +67,7 @@ func TestTheNameOfAnExpiredHostDoesNotLeadToItsSuccessor(t *testing.T) {
 	s.PeerUp(gone)
 	s.PeerDown(gone)
 	s.zone.mu.Lock()
-	s.zone.names["gone."].notAfter = time.Now().Unix() - 1
+	s.zone.names["gone."][0].notAfter = time.Now().Unix() - 1
 	s.zone.mu.Unlock()
 	if got := ask(t, s, "gone.", dns.TypeA); got != "NXDOMAIN" {
 		t.Errorf("the answer is %s", got)

@@ -30,7 +30,7 @@ func (z *zone) nameAt(addr netip.Addr) string {
 	var name string
 	if z.self.IsOwn(addr) {
 		name = z.selfName
-	} else if peer := z.connected[addr]; peer != nil {
+	} else if peer := z.peerAt(addr); peer != nil {
 		name = queryName(peer.Name)
 	}
 	if _, fits := dns.IsDomainName(name + z.suffix); !fits || name == "" || strings.HasSuffix(name, "."+z.suffix) {

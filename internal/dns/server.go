@@ -36,6 +36,9 @@ type Server struct {
 	mu        sync.Mutex
 	listener  *listener           // nil while not serving
 	inherited *handover.DNSSocket // until the first Reload
+
+	storing sync.Mutex
+	stored  uint64 // the changes of the zone that the disk has
 }
 
 type listener struct {
@@ -157,7 +160,7 @@ func (s *Server) Addr() netip.AddrPort {
 	return s.listener.udp.PacketConn.LocalAddr().(*net.UDPAddr).AddrPort()
 }
 
-// PeerUp records a connected peer. Of two with one name, the later wins.
+// PeerUp records a connected peer. Of two with one name, the newer certificate wins.
 func (s *Server) PeerUp(peer *pki.Peer) { s.zone.up(peer, mono.Now()) }
 
 // PeerDown withdraws a peer's certificate. Its name goes on resolving for a week.
@@ -181,7 +184,7 @@ func (s *Server) Lookup(name string) netip.Addr {
 	return netip.Addr{}
 }
 
-// Names returns how many names resolve.
+// Names returns how many names are held, some of which may no longer resolve.
 func (s *Server) Names() int {
 	s.zone.mu.RLock()
 	defer s.zone.mu.RUnlock()

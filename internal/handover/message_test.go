@@ -19,9 +19,9 @@ const released = "testdata/version1.gob"
 
 var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(SendSocket{}, "Card"),
-	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotAfter"),
+	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotBefore", "NotAfter", "CertPEM"),
 	cmpopts.IgnoreFields(Lane{}, "Pace"),
-	cmpopts.IgnoreFields(State{}, "FirstCalls", "LastWays", "NATSessions"),
+	cmpopts.IgnoreFields(State{}, "FirstCalls", "LastWays", "LearnsNames", "NATSessions"),
 	cmpopts.IgnoreFields(Order{}, "Streams", "Channels", "HeldFrames"),
 	cmpopts.IgnoreFields(Setup{}, "Blocklists", "Paths", "Fleet", "History"),
 	cmpopts.IgnoreFields(Call{}, "CallBack", "Control", "Data"),

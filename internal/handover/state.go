@@ -73,6 +73,8 @@ type State struct {
 	Conntrack []Conn
 	// Served are the names that a lighthouse answers for, first to expire in front. Resolved are the last answers for those in the config.
 	Served, Resolved []Name
+	// LearnsNames is for how much longer Served may lack hosts that are running.
+	LearnsNames time.Duration
 	// PathFailed is how long ago some path was last found dead, or 0 if none has been.
 	PathFailed time.Duration
 	// FirstCalls are handshakes to hosts that have no tunnel yet, and so may run Nebula.
@@ -131,9 +133,10 @@ type Name struct {
 	Name  string
 	Addrs []netip.Addr
 	Left  time.Duration
-	// A served name has these of its certificate. NotAfter is in Unix seconds, or 0.
-	Fingerprint string
-	NotAfter    int64
+	// A served name has these of its certificate. The times are in Unix seconds, or 0. CertPEM is for a host that has left.
+	Fingerprint         string
+	NotBefore, NotAfter int64
+	CertPEM             []byte
 }
 
 // Waiting is the packets for one overlay address, in order, each with its virtio header.

@@ -1,0 +1,79 @@
+package dns
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"laneway/internal/handover"
+	"laneway/internal/mono"
+	"laneway/internal/statedir"
+)
+
+var namesFile = statedir.File{Name: "names", Version: 1}
+
+// learnTime is how long hosts are given to find a lighthouse that has restarted: twice the interval in Nebula's example config.
+const learnTime = 2 * time.Minute
+
+// stored is what namesFile holds, as JSON.
+type stored struct {
+	At                  time.Time
+	Departed, Connected []handover.Name
+}
+
+// Recall is for a lighthouse that inherits nothing, after SetHost. It takes the names that Store left. Hosts may have
+// come since, so for a while it denies no name that it has not heard of, unless dir shows that this is its first run.
+func (s *Server) Recall(dir statedir.Dir, now mono.Time) {
+	data, err := dir.Read(namesFile)
+	if err == nil {
+		err = s.restore(data, now, time.Now())
+	}
+	missing := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !missing {
+		s.log.Warn("The hosts' names are forgotten until they connect", "error", err)
+	}
+	if !missing || dir == statedir.None {
+		s.LearnFor(learnTime, now)
+	}
+}
+
+func (s *Server) restore(data []byte, now mono.Time, wall time.Time) error {
+	var file stored
+	if err := json.Unmarshal(data, &file); err != nil {
+		return err
+	}
+	for i := range file.Departed {
+		file.Departed[i].Left -= max(0, wall.Sub(file.At))
+	}
+	s.Inherit(slices.Concat(file.Departed, file.Connected), now)
+	s.Sweep(now)
+	return nil
+}
+
+// Store writes the names to dir if they have changed, and returns how many bytes that took. It waits for the disk.
+func (s *Server) Store(dir statedir.Dir) int {
+	s.storing.Lock()
+	defer s.storing.Unlock()
+	s.zone.mu.RLock()
+	changes := s.zone.changes
+	s.zone.mu.RUnlock()
+	if changes == s.stored || dir == statedir.None {
+		return 0
+	}
+	departed, connected, peers := s.zone.save(mono.Now())
+	for i, peer := range peers {
+		connected[i].CertPEM = pemOf(peer)
+	}
+	data, err := json.Marshal(stored{time.Now(), departed, connected})
+	if err == nil {
+		err = dir.Write(namesFile, data)
+	}
+	if err != nil {
+		s.log.Warn("Cannot record the hosts' names", "error", err)
+	} else {
+		s.stored = changes
+	}
+	return len(data)
+}
