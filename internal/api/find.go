@@ -1,18 +1,27 @@
 package api
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 )
 
 // maxListed bounds the sockets named in an error.
 const maxListed = 10
+
+// askTime is how long each of several sockets has to show what it serves.
+const askTime = time.Second
 
 // nebulaSocket matches the usual paths of local_api. Under a unit that was written for Nebula, ours is beside them.
 var nebulaSocket = regexp.MustCompile(`/nebula/(ctl|info)\.sock$`)
@@ -66,6 +75,10 @@ func Find(dirs []string) (string, error) {
 			}
 		}
 	}
+	if len(live) > 1 {
+		live = withoutOtherServices(live)
+		near = slices.DeleteFunc(near, func(path string) bool { return !slices.Contains(live, path) })
+	}
 	switch {
 	case len(live) == 1:
 		return live[0], nil
@@ -79,6 +92,41 @@ func Find(dirs []string) (string, error) {
 	}
 	return "", fmt.Errorf("%w with a socket in %s; if control.socket is set, pass it as --socket",
 		ErrNotRunning, strings.Join(dirs, " or "))
+}
+
+// withoutOtherServices drops the sockets that answer, but not as this API does, such as those of local_api.
+func withoutOtherServices(paths []string) []string {
+	var all sync.WaitGroup
+	for i, path := range paths {
+		all.Go(func() {
+			if isOtherService(path) {
+				paths[i] = ""
+			}
+		})
+	}
+	all.Wait()
+	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })
+}
+
+// isOtherService is false of a silent socket, which may be a frozen daemon's.
+func isOtherService(path string) bool {
+	conn, err := net.Dial("unix", path)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(askTime))
+	_, _ = io.WriteString(conn, "GET /v1/status?no_peers=true HTTP/1.0\r\n\r\n") // a failure shows in the read
+	answer := bufio.NewReader(conn)
+	if _, err := answer.Peek(1); err != nil {
+		return false
+	}
+	reply, err := http.ReadResponse(answer, nil)
+	if err != nil {
+		return true
+	}
+	defer reply.Body.Close()
+	return reply.StatusCode == http.StatusNotFound
 }
 
 // plantable reports whether any user could have made dir, as under /tmp, and it is not ours alone.

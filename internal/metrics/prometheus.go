@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"regexp"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -37,6 +38,7 @@ func servePrometheus(ctx context.Context, listener net.Listener, c config.Stats,
 		Handler: scrapeHandler(ctx, c, source, l), ErrorLog: errorLog,
 		ReadTimeout: exchangeTimeout, WriteTimeout: exchangeTimeout,
 	}
+	server.SetKeepAlivesEnabled(false) // or idle scrapers would hold all of maxScrapers
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(netutil.LimitListener(listener, maxScrapers)); !errors.Is(err, http.ErrServerClosed) {
 		log.Error("Stopped serving Prometheus metrics", "error", err)
@@ -56,12 +58,17 @@ func scrapeHandler(ctx context.Context, c config.Stats, source Source, l *ledger
 	scrape := promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 	// Not a ServeMux, which panics on a path that is not one of its patterns.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if c.Path != "/" && r.URL.Path != c.Path {
+		if !servesPath(c.Path, r.URL.Path) {
 			http.NotFound(w, r)
 			return
 		}
 		scrape.ServeHTTP(w, r)
 	})
+}
+
+// servesPath matches as Nebula does: a path that ends in a slash covers all below it, and itself without the slash.
+func servesPath(configured, asked string) bool {
+	return asked == configured || strings.HasSuffix(configured, "/") && strings.HasPrefix(asked+"/", configured)
 }
 
 // collector reads the status when it is scraped, so an unwatched daemon does no work for it.

@@ -168,9 +168,7 @@ func TestSocketsFollowTheConfiguration(t *testing.T) {
 		t.Errorf("got %q, %v", out, err)
 	}
 	s.Close()
-	if _, err := os.Stat(dir); err == nil {
-		t.Error("the directory is still there")
-	}
+	check(t, os.Remove(dir)) // which must be there, and empty
 	check(t, os.Mkdir(dir, 0o700))
 	check(t, os.Chmod(dir, 0o777))
 	if err := s.Reload(c); err == nil {

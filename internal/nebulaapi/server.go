@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"time"
 
@@ -34,7 +33,6 @@ type Server struct {
 	defaultSocket string
 
 	controlSocket, infoSocket endpoint
-	madeDirs                  []string
 }
 
 // endpoint is a socket that is served, or zero.
@@ -64,12 +62,9 @@ func (s *Server) Reload(c config.LocalAPI) error {
 	return errors.Join(err, s.open(&s.infoSocket, "local_api.info", c.Info, s.startInfo))
 }
 
-// Close removes the sockets, and the directories that were made for them.
+// Close removes the sockets. Their directories stay, since a container that has one mounted would not see its successor.
 func (s *Server) Close() {
 	_ = s.Reload(config.LocalAPI{}) // only opening can fail
-	for _, dir := range s.madeDirs {
-		_ = os.Remove(dir) // unless another daemon has put its socket there
-	}
 }
 
 func (e *endpoint) closeUnless(c config.LocalSocket) {
@@ -96,6 +91,7 @@ func (s *Server) startInfo(l net.Listener) (stop func()) {
 		Handler: http.HandlerFunc(s.serveInfo), MaxHeaderBytes: maxRequest,
 		ReadTimeout: clientTimeout, WriteTimeout: clientTimeout,
 	}
+	server.SetKeepAlivesEnabled(false)  // or idle clients would hold all of maxClients
 	go func() { _ = server.Serve(l) }() // it ends when l closes
 	return func() {
 		_ = l.Close() // which Shutdown would not do before Serve has begun

@@ -42,7 +42,7 @@ func (s *Server) listen(c config.LocalSocket) (net.Listener, error) {
 		}
 		mode = cmp.Or(c.Mode, 0o660)
 	}
-	if err := s.prepareDir(filepath.Dir(c.Path)); err != nil {
+	if err := prepareDir(filepath.Dir(c.Path)); err != nil {
 		return nil, err
 	}
 	l, err := api.Listen(c.Path)
@@ -73,11 +73,10 @@ func groupID(name string) (int, error) {
 }
 
 // prepareDir refuses a directory in which another user could put their socket, and their answers, in place of ours.
-func (s *Server) prepareDir(dir string) error {
+func prepareDir(dir string) error {
 	const passable = 0o711 // the socket's own mode says who may connect
 	err := os.Mkdir(dir, passable)
 	if err == nil {
-		s.madeDirs = append(s.madeDirs, dir)
 		return os.Chmod(dir, passable) // whatever the umask
 	} else if !errors.Is(err, fs.ErrExist) {
 		return err
