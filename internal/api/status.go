@@ -119,10 +119,12 @@ type Pending struct {
 	Refused bool   `json:"refused,omitempty"`
 }
 
-// Lighthouse is one entry of lighthouse.hosts.
+// Lighthouse is one entry of lighthouse.hosts, on a host that is not a lighthouse itself.
 type Lighthouse struct {
 	Addr      netip.Addr `json:"addr"`
 	Connected bool       `json:"connected"`
+	// Uncalled is set while a host that sends no updates has no tunnel to it, and has not lately tried for one.
+	Uncalled bool `json:"uncalled,omitempty"`
 }
 
 // Certificate summarises a host certificate.

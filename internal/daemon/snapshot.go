@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"laneway/internal/api"
+	"laneway/internal/config"
 	"laneway/internal/doctor"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
@@ -77,7 +78,7 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 	for _, h := range pending {
 		s.Pending = append(s.Pending, describePending(h, now))
 	}
-	s.Host = b.describeHost(s.Peers, now, wall)
+	s.Host = b.describeHost(s.Peers, s.Pending, now, wall)
 	s.Host.Links = describeLinks(links, s.Peers)
 	s.Host.NAT = describeNAT(nat, b.settings.current.Load().cfg)
 	addMesh(s, stats)
@@ -110,14 +111,14 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 	return s, nil
 }
 
-func (b *backend) describeHost(peers []api.Peer, now mono.Time, wall time.Time) api.Host {
+func (b *backend) describeHost(peers []api.Peer, pending []api.Pending, now mono.Time, wall time.Time) api.Host {
 	c := b.settings.current.Load()
 	h := describeIdentity(c.id)
 	h.Version, h.Time, h.UptimeSeconds = b.version, wall, now.Sub(b.started).Seconds()
 	h.LaneCount, h.LaneOpen, h.Cipher = c.cfg.Lanes.Count, string(c.cfg.Lanes.Open), string(c.cfg.Cipher)
 	h.AmLighthouse, h.AmRelay = c.cfg.Lighthouse.AmLighthouse, c.cfg.Relay.AmRelay
 	h.Punches = c.cfg.Punchy.Punch && c.cfg.Punchy.Respond
-	h.Lighthouses = describeLighthouses(c.cfg.Lighthouse.Hosts, peers)
+	h.Lighthouses = describeLighthouses(&c.cfg.Lighthouse, peers, pending)
 	h.ReloadError, h.NeedRestart, h.NotInForce = c.refusal, c.needRestart, c.turnedDown
 	if c.left != nil {
 		h.NotInForce = append(slices.Clip(h.NotInForce), c.left.warning())
@@ -157,11 +158,15 @@ func describeIdentity(id *pki.Identity) api.Host {
 	return h
 }
 
-func describeLighthouses(addrs []netip.Addr, peers []api.Peer) []api.Lighthouse {
-	all := make([]api.Lighthouse, len(addrs))
-	for i, addr := range addrs {
-		answers := func(p api.Peer) bool { return !p.Silent && slices.Contains(p.Addrs, addr) }
-		all[i] = api.Lighthouse{Addr: addr, Connected: slices.ContainsFunc(peers, answers)}
+func describeLighthouses(c *config.Lighthouse, peers []api.Peer, pending []api.Pending) []api.Lighthouse {
+	all := []api.Lighthouse{}
+	if c.AmLighthouse { // which asks no other
+		return all
+	}
+	for _, addr := range c.Hosts {
+		i := slices.IndexFunc(peers, func(p api.Peer) bool { return slices.Contains(p.Addrs, addr) })
+		called := c.Interval > 0 || i >= 0 || slices.ContainsFunc(pending, func(p api.Pending) bool { return p.Addr == addr })
+		all = append(all, api.Lighthouse{Addr: addr, Connected: i >= 0 && !peers[i].Silent, Uncalled: !called})
 	}
 	return all
 }

@@ -20,6 +20,8 @@ const (
 	starvedRTT = 20
 	// defaultTCPBuffer is Linux's limit for sending, assumed of a peer that does not say.
 	defaultTCPBuffer = 4 << 20
+	// A buffer under smallTCPBuffer holds only a few offloaded packets, which costs CPU as well.
+	smallTCPBuffer = 256 << 10
 	// sshWindow is the most that OpenSSH keeps in flight on a channel (CHAN_SES_WINDOW_DEFAULT).
 	sshPort, sshWindow = 22, 2 << 20
 	// Loss accounts for a rate within a factor of lossMargin of what TCP's equations give.
@@ -177,13 +179,18 @@ func (d *direction) windowBound() (rttMillis float64, limit int, ok bool) {
 		return 0, 0, false
 	}
 	rttMillis = d.rttMillis(flow)
-	if (d.from.ShortOfCPU || d.to.ShortOfCPU) && rttMillis < starvedRTT {
+	limit = min(cmp.Or(d.from.TCPSendBuffer, defaultTCPBuffer), cmp.Or(d.to.TCPReceiveBuffer, defaultTCPBuffer))
+	if d.mayWaitForCPU(rttMillis) && limit >= smallTCPBuffer {
 		return 0, 0, false // larger buffers would only lengthen the daemon's queue
 	}
-	limit = min(cmp.Or(d.from.TCPSendBuffer, defaultTCPBuffer), cmp.Or(d.to.TCPReceiveBuffer, defaultTCPBuffer))
 	if isSSH(flow) {
 		limit = min(limit, sshWindow)
 	}
 	share := flow.Rate / 8 * rttMillis / 1000 / float64(limit)
 	return rttMillis, limit, windowLow <= share && share <= windowHigh
+}
+
+// mayWaitForCPU reports whether a round trip may be no more than a daemon's wait for a core.
+func (d *direction) mayWaitForCPU(rttMillis float64) bool {
+	return (d.from.ShortOfCPU || d.to.ShortOfCPU) && rttMillis < starvedRTT
 }

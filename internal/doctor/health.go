@@ -125,8 +125,11 @@ func lighthouses(s *api.Status) api.Finding {
 	const c check = "lighthouse"
 	all := s.Host.Lighthouses
 	var missing []netip.Addr
+	connected := 0
 	for _, l := range all {
-		if !l.Connected {
+		if l.Connected {
+			connected++
+		} else if !l.Uncalled {
 			missing = append(missing, l.Addr)
 		}
 	}
@@ -135,8 +138,10 @@ func lighthouses(s *api.Status) api.Finding {
 		return c.ok("This host is a lighthouse.")
 	case len(all) == 0:
 		return c.ok("No lighthouse is configured, so this host can only call those in static_host_map.")
+	case connected == len(all):
+		return c.ok("Connected to %d of %s.", connected, units.Count(len(all), "lighthouse"))
 	case len(missing) == 0:
-		return c.ok("Connected to %d of %s.", len(all), units.Count(len(all), "lighthouse"))
+		return c.ok("Connected to %d of %s. As lighthouse.interval is 0, one is called only to find a peer.", connected, units.Count(len(all), "lighthouse"))
 	}
 	var attempt api.Pending
 	cause := ""
@@ -154,7 +159,7 @@ func lighthouses(s *api.Status) api.Finding {
 	if len(missing) == len(all) {
 		return c.is(api.Failure, fix, "No lighthouse answers (%s). Existing tunnels go on, but new peers cannot be found.%s", who, cause)
 	}
-	return c.is(api.Warning, fix, "Only %d of %d lighthouses answer. Missing: %s.%s", len(all)-len(missing), len(all), who, cause)
+	return c.is(api.Warning, fix, "Only %d of %d lighthouses answer. Missing: %s.%s", connected, len(all), who, cause)
 }
 
 // Unanswered says what has come of a handshake so far.

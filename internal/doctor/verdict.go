@@ -44,7 +44,11 @@ func Verdict(h api.Host, p api.Peer, sample *api.Sample) []api.Finding {
 		}
 	}
 	var unexplained []*direction
+	sharesBlame := false // the wait makes the round trip that a small buffer cannot cover
 	for _, d := range busy {
+		if rtt, _, windowed := d.windowBound(); windowed && d.mayWaitForCPU(rtt) {
+			sharesBlame = true
+		}
 		if cause, ok := d.cause(); ok {
 			found = append(found, cause)
 		} else {
@@ -52,7 +56,7 @@ func Verdict(h api.Host, p api.Peer, sample *api.Sample) []api.Finding {
 		}
 	}
 	// A wait for a core says nothing of the rate, so it is blamed only where nothing else accounts for that.
-	if len(unexplained) > 0 {
+	if len(unexplained) > 0 || sharesBlame {
 		starved := slices.Concat(shortOfCPU(busy[0].from), shortOfCPU(busy[0].to))
 		if found = append(found, starved...); len(starved) == 0 {
 			for _, d := range unexplained {

@@ -131,3 +131,12 @@ func TestKernelsThatCorruptGSO(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallBufferIsNamedBesideCPU(t *testing.T) {
+	small := transfer{connections: 1, rate: 2.1e9, lane: api.Lane{RTTMillis: 0.03}, server: api.Condition{ShortOfCPU: true, TCPSendBuffer: 8 << 10}}
+	for _, server := range []bool{true, false} {
+		if got := Verdict(small.seenFrom(server)); len(got) != 2 || got[0].Check != "tcp_buffers" || got[1].Check != "cpu" {
+			t.Errorf("at the server %v: got %+v", server, got)
+		}
+	}
+}

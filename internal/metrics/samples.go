@@ -63,11 +63,12 @@ func own(s *api.Status) []sample {
 	gauge("lane_loss_max_ratio", "The loss on the worst lane or base tunnel.", sum.worstLoss)
 	gauge("window_bytes", "The windows of all lanes that carry transfers.", sum.windows)
 
-	connected := 0.0
+	var called, connected float64
 	for _, l := range s.Host.Lighthouses {
+		called += one(!l.Uncalled)
 		connected += one(l.Connected)
 	}
-	gauge("lighthouses", "Lighthouses configured.", float64(len(s.Host.Lighthouses)))
+	gauge("lighthouses", "Lighthouses that this host calls.", called)
 	gauge("lighthouses_connected", "Lighthouses with a tunnel that answers.", connected)
 	gauge("certificate_ttl_seconds", "Time until this host's certificate expires.", certificateTTL(s))
 	gauge("host_info", "The daemon's version, and digests of whom it trusts.", 1, label{"host", labelValue(s.Host.Name)},
