@@ -16,11 +16,12 @@ func newUpgrade() *cobra.Command {
 	var r remote
 	return r.attach(&cobra.Command{
 		Use:   "upgrade",
-		Short: "Hand over to a new binary, with no gap in the traffic",
+		Short: "Hand over to a new binary, keeping every tunnel",
 		Long: `Make the daemon start the binary that is now at its path, and hand it the device,
 the sockets, the tunnels and the firewall's state. The new process reads the
 configuration afresh. It has another process ID: systemd is told of that, but
-any other supervisor will see the daemon exit.
+any other supervisor will see the daemon exit. Packets wait during a short pause,
+and a few can be lost if a queue overflows.
 
 The exit status is 0 once the new process carries the traffic. Otherwise the old
 one carries on: the status is 1 if the new binary or its configuration failed,
