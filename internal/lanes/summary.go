@@ -30,6 +30,7 @@ type summary struct {
 	peerJoined mono.Time
 
 	txLoss, rxLoss lossHistory
+	overlaps       [lossKinds]overlap // with the tunnels that this one relays
 }
 
 // lossHistory is the share of one direction's datagrams that was lost between each of the last Summaries. A lane's own
@@ -141,7 +142,7 @@ func (s *summary) unconfirmed() uint64 {
 func (s *summary) summarise(now mono.Time) mono.Time {
 	lost := s.lost()
 	if lost != s.toldLost || s.demand.heavy || s.busy && s.fresh(now) && slices.ContainsFunc(s.peer.Lanes, func(l wire.LaneSummary) bool { return l.Flows > 0 }) {
-		s.host.stats.TxLost += lost - s.toldLost
+		s.host.stats.TxLost += s.newToHost(lostOut, lost-s.toldLost, now)
 		s.toldLost, s.repeats = lost, 2
 	}
 	if s.repeats == 0 {
@@ -169,7 +170,7 @@ func (s *summary) heardSummary(msg *wire.Summary, now mono.Time) {
 	if msg.Lost < s.peer.Lost {
 		return
 	}
-	s.host.stats.RxLost += min(msg.Lost-s.peer.Lost, math.MaxUint32) // or one peer could wrap the host's counter
+	s.host.stats.RxLost += s.newToHost(lostIn, min(msg.Lost-s.peer.Lost, math.MaxUint32), now) // or one peer could wrap the host's counter
 	for i, l := range msg.Lanes {
 		if l.Flows > 0 && (!s.fresh(now) || i >= len(s.peer.Lanes) || l.Flows > s.peer.Lanes[i].Flows) {
 			s.peerJoined = now

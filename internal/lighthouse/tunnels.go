@@ -124,6 +124,9 @@ func (d *Discovery) TunnelDown(now mono.Time, peer *pki.Peer) {
 	}
 }
 
+// UpdateNow makes an update due at once.
+func (d *Discovery) UpdateNow(now mono.Time) { d.nextUpdate = now }
+
 func (d *Discovery) unlist(now mono.Time, t *tunnel) {
 	for _, addr := range t.peer.Addrs {
 		if d.tunnels[addr] == t {

@@ -104,7 +104,7 @@ func (m *Mesh) handleMessage(t *hostmap.Tunnel, e plane.Event, now mono.Time) {
 		m.roaming.answerTest(t, e, now)
 	case h.Type == wire.TypeTest:
 		count.Rx.TestResponse++
-		endPings(t, now)
+		pingReplied(t, wire.LabelOf(e.Body), now)
 		m.liveness.answered(t, now)
 		m.validator.replied(t, e, now)
 		m.dialer.Replied(t, now)

@@ -148,6 +148,9 @@ func (m *Mesh) removed(t *hostmap.Tunnel, last bool, now mono.Time) {
 		m.dialer.Departed(t, now)
 		m.lifecycle.departed(t, now)
 		m.discovery.TunnelDown(now, t.Cert)
+		if m.liveness.superseded(t) && slices.ContainsFunc(t.Cert.Addrs, m.discovery.IsLighthouse) {
+			m.discovery.UpdateNow(now) // the lighthouse may have blocked the old certificate, and knows nothing of this host until it shows the new
+		}
 		if m.peerChanged != nil {
 			m.peerChanged(t.Cert, false)
 		}

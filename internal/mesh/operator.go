@@ -12,6 +12,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/timer"
+	"laneway/internal/wire"
 )
 
 const pingTimeout = time.Second
@@ -110,7 +111,7 @@ func (m *Mesh) ClosePeer(addr netip.Addr, now mono.Time) error {
 type ping struct {
 	sent    mono.Time
 	timeout *timer.Timer
-	done    func([]lanes.PingResult, error)
+	waiting []func([]lanes.PingResult, error)
 }
 
 // Ping measures the round trip on each lane to addr, or on a Nebula peer's one
@@ -127,23 +128,37 @@ func (m *Mesh) Ping(addr netip.Addr, now mono.Time, done func([]lanes.PingResult
 		case t.Laneway():
 			m.lanes.Ping(t.Tunnel, now, func(results []lanes.PingResult) { done(results, nil) })
 		default:
-			p := &ping{sent: now, done: done, timeout: m.timers.New(func(mono.Time) { endPings(t, 0) })}
-			p.timeout.Set(now.Add(pingTimeout))
-			pings := hostmap.StateOf[[]*ping](t)
-			*pings = append(*pings, p)
-			m.out.Test(t, now)
+			m.pingNebula(t, now, done)
 		}
 	}, now)
 }
 
+// pingNebula keeps one request under way, since the replies to two could not be told apart.
+func (m *Mesh) pingNebula(t *hostmap.Tunnel, now mono.Time, done func([]lanes.PingResult, error)) {
+	p := hostmap.StateOf[ping](t)
+	if p.waiting = append(p.waiting, done); len(p.waiting) > 1 {
+		return
+	}
+	p.sent, p.timeout = now, m.timers.New(func(mono.Time) { endPings(t, 0) })
+	p.timeout.Set(now.Add(max(pingTimeout, 2*t.RoundTrip())))
+	m.out.Test(t, now)
+}
+
+// pingReplied passes over a reply with a label, which answers another machine's test.
+func pingReplied(t *hostmap.Tunnel, label wire.Label, now mono.Time) {
+	if label == 0 {
+		endPings(t, now)
+	}
+}
+
 // endPings reports the time of a test reply, or 0 for none, to whoever waits for one.
 func endPings(t *hostmap.Tunnel, answered mono.Time) {
-	waiting := hostmap.StateOf[[]*ping](t)
-	pings := *waiting
-	*waiting = nil
-	for _, p := range pings {
+	state := hostmap.StateOf[ping](t)
+	p := *state
+	*state = ping{}
+	for _, done := range p.waiting {
 		p.timeout.Stop()
-		p.done([]lanes.PingResult{{RTT: max(0, answered.Sub(p.sent)), Lost: answered == 0}}, nil)
+		done([]lanes.PingResult{{RTT: max(0, answered.Sub(p.sent)), Lost: answered == 0}}, nil)
 	}
 }
 
