@@ -86,7 +86,7 @@ func TestANameIsJudgedByWhatIsTrustedNow(t *testing.T) {
 	expelling.Expelled = func(c cert.Certificate) bool { return c.Name() == "gone" }
 	for name, id := range map[string]*pki.Identity{
 		"blocked":    self.Blocking([]string{gone.Fingerprint}),
-		"revoked":    self.WithRevoked([]string{gone.Fingerprint}),
+		"revoked":    self.WithRevoked([]string{gone.Fingerprint}, nil),
 		"expelled":   pkitest.Identity(expelling),
 		"CA removed": pkitest.NewCA("other").Identity(host),
 	} {
