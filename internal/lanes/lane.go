@@ -43,6 +43,9 @@ type lane struct {
 	// reached and count are the datagrams, over all legs, that the last report covered and found received.
 	reached, count uint32
 	marked         uint16 // as last reported
+	// before is how many its earlier legs had sent as of the last report, and beforeRose when a report last found more. Those may still be on their way.
+	before     uint64
+	beforeRose mono.Time
 	// presumed is how many more are taken to have arrived, though no report has covered them.
 	presumed uint32
 	// exchanged is when that last rose.
@@ -219,6 +222,12 @@ func (l *lane) progress(p wire.Progress, fullSize int, delay time.Duration, now 
 	}
 	reached := uint32(sent.Before) + p.Reached
 	covered := reached - l.reached
+	if l.acked > 0 { // markers still leave on the last leg, which says nothing of this one
+		covered = p.Reached - l.acked
+	}
+	if sent.Before != l.before {
+		l.before, l.beforeRose = sent.Before, now
+	}
 	arrived = min(p.Count-l.count, covered)
 	if arrived < covered {
 		l.suspectTails()
@@ -235,7 +244,7 @@ func (l *lane) progress(p wire.Progress, fullSize int, delay time.Duration, now 
 		}
 	}
 	missing := l.lost + uint64(max(0, int32(reached-p.Count-uint32(l.lost))))
-	if quiet := uint64(p.Reached) == sent.Datagrams; now.Sub(l.movedAt) > cleanDrain+l.path.RTT.Smoothed {
+	if quiet := uint64(p.Reached) == sent.Datagrams; now.Sub(max(l.movedAt, l.beforeRose)) > cleanDrain+l.path.RTT.Smoothed {
 		if !quiet { // the next report will show which were only late
 			missing, l.missing = min(missing, l.missing), missing
 		}

@@ -246,3 +246,19 @@ func TestOnlyLossThatGoesOnIsSteady(t *testing.T) {
 		})
 	}
 }
+
+// A flow that wakes after its lane has moved sends its markers on the old leg, which a report made before then knows nothing of.
+func TestMarkersOfFlowsThatRestedThroughAMoveAreNotCountedAsLost(t *testing.T) {
+	eachSeed(t, 4, sim.Link{Delay: 30 * ms}, func(s scene) {
+		s.a.RekeyPackets = 2000
+		s.start()
+		for range 500 {
+			s.w.AddFlow(s.a, s.b, second, 100)
+			s.w.Run(2 * ms)
+		}
+		s.w.Run(12 * second)
+		if stats := s.a.Stats().Lanes; stats.Rekeys == 0 || stats.TxLost != 0 {
+			s.Errorf("%d datagrams count as lost, after %d rekeys", stats.TxLost, stats.Rekeys)
+		}
+	})
+}
