@@ -67,7 +67,7 @@ The last still stalls for 0.5 s at a round trip of 150 ms, and 1.2 s at 300 ms, 
 All of these are by reading.
 
 - A thread that is stopped in the middle of a batch seals the rest of it, up to 256 packets, unless another thread notices the pause first.
-- What is already in a rate cap, a flow's pacer or a direct Nebula's pacer leaves though the gate has shut.
+- What is already in a flow's pacer or a direct Nebula's pacer leaves though the gate has shut. [A rate cap's no longer does](bugs/cap-sends-past-a-shut-gate.md).
 - A peer whose timers give a tunnel up in under 4 s can still cost a shorter pause its backlog.
 - If only the way back is dead, a call to a Nebula of 1.9 or older delays our data until a path is found, or for 8 s. A 1.6 that is paused for longer than that loses it.
 - Frames that this host relays are sealed by others, and meet no gate.

@@ -31,6 +31,7 @@ type capped struct {
 	// fragments says that the packets are of one datagram, which is lost with any of them.
 	fragments bool
 	backlog   *backlog
+	peer      netip.Addr
 	queue     *Ingress
 	relay     *cappedFrames
 	channel   uint8
@@ -63,7 +64,6 @@ func (r *Relay) takeCapped(old *Relay) {
 type cappedDatagram struct {
 	capped
 	flow  *flow
-	peer  netip.Addr
 	id    uint32
 	room  int // bytes, so that they do not hold up the cap for long
 	began mono.Time
@@ -71,7 +71,7 @@ type cappedDatagram struct {
 
 func (o *Outbound) pushDatagram() {
 	if d := &o.datagram; d.flow != nil {
-		o.plane.push(d.peer, d.capped, d.began)
+		o.plane.push(d.capped, d.began)
 		*d = cappedDatagram{}
 	}
 }
@@ -162,15 +162,15 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 	if c = f.backlog.Cap(); c == nil {
 		return false
 	}
-	batch := capped{backlog: f.backlog, queue: q}
+	batch := capped{backlog: f.backlog, peer: t.addrs[0], queue: q, stale: mono.Never}
 	if (it.Info.FirstFragment || it.Info.LaterFragment) && !t.Laneway() {
 		batch.packets, batch.fragments = [][]byte{slices.Clone(raw)}, true
-		o.datagram = cappedDatagram{batch, f, t.addrs[0], it.Info.FragID, int(c.Rate/8*shape.Grace.Seconds()) - len(raw), now}
+		o.datagram = cappedDatagram{batch, f, it.Info.FragID, int(c.Rate/8*shape.Grace.Seconds()) - len(raw), now}
 		return true
 	}
 	if len(it.Data) <= c.Quantum() || it.Segments() == 1 {
 		batch.packets, batch.joined = [][]byte{slices.Clone(raw)}, it.Segments()-1
-		o.plane.push(t.addrs[0], batch, now)
+		o.plane.push(batch, now)
 		return true
 	}
 	o.cutter.Reset(&it.Super, false)
@@ -179,7 +179,7 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 		for i := range batch.packets {
 			batch.packets[i] = slices.Concat(offload.Plain(o.cutter.Next())...)
 		}
-		o.plane.push(t.addrs[0], batch, now)
+		o.plane.push(batch, now)
 	}
 	return true
 }
@@ -197,11 +197,11 @@ func (p *Plane) holdsFrames(all caps, r *Relay, channel uint8, frames [][]byte, 
 	}
 	c = q.backlogs[channel].Cap()
 	for i := 0; c != nil && i < len(frames); i++ {
-		batch := capped{packets: [][]byte{slices.Clone(frames[i])}, backlog: q.backlogs[channel], relay: q, channel: channel, stale: mono.Never}
+		batch := capped{packets: [][]byte{slices.Clone(frames[i])}, backlog: q.backlogs[channel], peer: r.hop.addrs[0], relay: q, channel: channel, stale: mono.Never}
 		if h, err := wire.ParseHeader(frames[i]); err != nil || carriesData(h) {
 			batch.stale = now.Add(frameLife)
 		}
-		p.push(r.hop.addrs[0], batch, now)
+		p.push(batch, now)
 	}
 	return c != nil
 }
@@ -218,59 +218,10 @@ func sizeOf(packets [][]byte) (size int) {
 	return size
 }
 
-func (p *Plane) push(peer netip.Addr, batch capped, now mono.Time) {
-	if due := p.timers.caps.Push(batch.backlog, peer, batch, sizeOf(batch.packets), now); due != mono.Never {
+func (p *Plane) push(batch capped, now mono.Time) {
+	if due := p.timers.caps.Push(batch.backlog, batch.peer, batch, sizeOf(batch.packets), batch.stale, now); due != mono.Never {
 		p.cfg.Alarm(due)
 	} else {
 		p.dropCapped(len(batch.packets) + batch.joined)
 	}
-}
-
-// releaseCapped sends what the caps allow, and returns when they will allow more.
-func (o *Outbound) releaseCapped(now mono.Time) mono.Time {
-	return o.plane.timers.caps.Release(o.plane.signal, func(batch capped) { o.sendCapped(batch, now) }, now)
-}
-
-// emptyCaps sends what the caps would within shape.Grace, and drops the rest.
-func (p *Plane) emptyCaps(now mono.Time) {
-	for due := now; due <= now.Add(shape.Grace); {
-		due = p.timers.out.releaseCapped(due)
-	}
-	p.timers.caps.Abandon()
-}
-
-// signal marks a batch's first packet, or drops it and returns its length.
-func (p *Plane) signal(batch capped) (rest capped, dropped int) {
-	first := batch.packets[0]
-	if batch.relay == nil && packet.ECN(first[offload.HeaderLen:]) != packet.NotECT {
-		packet.SetECN(first[offload.HeaderLen:], packet.CE)
-		return batch, 0
-	}
-	n := 1
-	if batch.fragments {
-		n = len(batch.packets)
-	}
-	p.dropCapped(n + batch.joined)
-	dropped, batch.packets = sizeOf(batch.packets[:n]), batch.packets[n:]
-	return batch, dropped
-}
-
-func (o *Outbound) sendCapped(batch capped, now mono.Time) {
-	if batch.relay != nil && len(batch.packets) > 0 {
-		if via := batch.relay.via.Load(); now < batch.stale && batch.backlog.Leave(capOn(*o.plane.caps.Load(), via.hop.route()), len(batch.packets[0]), now) {
-			o.frame(via, batch.channel, batch.packets, now)
-		} else {
-			o.plane.dropCapped(len(batch.packets))
-		}
-	} else if q := batch.queue; q != nil {
-		o.lock(q)
-		o.releasing = batch.backlog
-		for _, b := range batch.packets {
-			o.admit(q, b, now)
-		}
-		o.releasing = nil
-		o.Stamp()
-		o.Flush(now)
-	}
-	batch.backlog.Done()
 }

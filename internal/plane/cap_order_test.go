@@ -127,3 +127,33 @@ func TestACapHoldsFlowsThatTakeAStandInGateway(t *testing.T) {
 		t.Errorf("%d packets left in 10 ms, or some never did", first)
 	}
 }
+
+func TestWhatWaitsInACapDoesNotLeaveWhileItsGateIsShut(t *testing.T) {
+	w, p := newPair(t, false)
+	p.a.SetCaps(capOn(p.b))
+	s := newStream(p.a, p.b)
+	s.send(30)
+	w.pass(ms)
+	w.flow()
+	p.ab.Invalidate()
+	s.send(5)
+	if w.pass(time.Second); len(w.wire) > 0 || s.received() == 30 {
+		t.Fatalf("%d datagrams left before the gate shut, and %d after", s.received(), len(w.wire))
+	}
+	w.connect(p.a, p.b, false, 0)
+	w.settle()
+	s.expectLost(0)
+}
+
+func TestWhatWaitsInACapIsHandedOver(t *testing.T) {
+	w, p := newPair(t, true)
+	p.a.SetCaps(capOn(p.b))
+	s := newStream(p.a, p.b)
+	s.send(200)
+	waiting := p.a.Save(w.now).Waiting()
+	w.flow()
+	if len(waiting) != 1 {
+		t.Fatal("nothing was handed over")
+	}
+	s.expectLost(len(waiting[0].Packets))
+}

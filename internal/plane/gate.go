@@ -175,6 +175,29 @@ func (d *directory) keep(g *gate, q *Ingress, b gated) {
 	d.gateBytes += len(b.raw)
 }
 
+// shut reports whether addr's gate is.
+func (d *directory) shut(addr netip.Addr, now mono.Time) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	state, _ := d.state(addr, now)
+	return state != gateOpen
+}
+
+// keepFirst puts packets that have passed a gate back at the front of q's line. The caller has locked q. They have been in memory all along, so there is always room.
+func (d *directory) keepFirst(addr netip.Addr, q *Ingress, packets []gated) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	g := cmp.Or(d.gates[addr], &gate{addr: addr})
+	d.gates[addr] = g
+	for _, b := range packets {
+		d.keep(g, q, b)
+	}
+	line := &g.lines[g.lineOf(q)].packets
+	*line = slices.Concat(packets, (*line)[:len(*line)-len(packets)])
+	d.version.Add(1) // for flows that have found it open
+	d.watched.Add(g, &g.listed)
+}
+
 // shorten leaves only rest in one of g's lines, from which taken have gone.
 func (d *directory) shorten(g *gate, line int, taken, rest []gated) {
 	g.packets -= len(taken)

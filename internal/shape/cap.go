@@ -100,6 +100,14 @@ func (b *Backlog[B]) Empty() bool { return b == nil || b.waiting.Load() == 0 }
 // Done says that a released batch has its place in the order, so that later packets cannot pass it.
 func (b *Backlog[B]) Done() { b.waiting.Add(-1) }
 
+// Withdraw takes the flow's next batch out of its turn, while one that was released is not yet Done. That Done serves for both.
+func (b *Backlog[B]) Withdraw() (batch B, ok bool) {
+	if batch, ok = b.cap.withdraw(&b.flow); ok {
+		b.Done()
+	}
+	return batch, ok
+}
+
 // Leave reports whether bytes whose wait is over may go to a path that is now under c, which is nil for no cap.
 func (b *Backlog[B]) Leave(c *Cap[B], bytes int, now mono.Time) bool {
 	if c == b.cap {
@@ -113,9 +121,9 @@ func (b *Backlog[B]) Leave(c *Cap[B], bytes int, now mono.Time) bool {
 type Waiting[B any] struct{ list turn.Waitlist[*Cap[B]] }
 
 // Push queues a batch of a flow to a peer. It returns when Release is due, or mono.Never if there was no room.
-func (w *Waiting[B]) Push(b *Backlog[B], peer netip.Addr, batch B, size int, now mono.Time) mono.Time {
+func (w *Waiting[B]) Push(b *Backlog[B], peer netip.Addr, batch B, size int, stale, now mono.Time) mono.Time {
 	b.waiting.Add(1)
-	due := b.cap.Push(peer, &b.flow, batch, size, now)
+	due := b.cap.Push(peer, &b.flow, batch, size, stale, now)
 	if due == mono.Never {
 		b.Done()
 		return due
@@ -140,5 +148,12 @@ func (w *Waiting[B]) Release(signal func(B) (rest B, dropped int), send func(B),
 	})
 }
 
-// Abandon leaves whatever waits unsent for good.
-func (w *Waiting[B]) Abandon() { w.list.Expire(func(*Cap[B]) mono.Time { return mono.Never }) }
+// Abandon gives take whatever waits, whatever the rate.
+func (w *Waiting[B]) Abandon(take func(B), now mono.Time) {
+	w.list.Expire(func(c *Cap[B]) mono.Time {
+		for c.Due() != mono.Never {
+			take(c.Pop(now, func(b B) (B, int) { return b, 0 }))
+		}
+		return mono.Never
+	})
+}

@@ -16,7 +16,7 @@ func TestAFlowSoonStopsQueueingAtACapThatIsGone(t *testing.T) {
 	var backlog *shape.Backlog[int]
 	old, now := shape.Caps[int]{}.Update([]config.RateCap{{Rate: 1e9}})[0], mono.Start
 	shape.Join(&backlog, old, now)
-	waiting.Push(backlog, netip.Addr{}, 0, 1000, now)
+	waiting.Push(backlog, netip.Addr{}, 0, 1000, mono.Never, now)
 	if !shape.Join(&backlog, nil, now) || backlog.Cap() != old {
 		t.Error("the flow does not stay behind its backlog")
 	}
@@ -42,7 +42,7 @@ func TestACapMakesUpOnlyForTimeInWhichPacketsWaited(t *testing.T) {
 		c, now := shape.Caps[int]{}.Update([]config.RateCap{{Rate: 10e6}})[0], mono.Start.Add(time.Minute)
 		shape.Join(&backlog, c, now)
 		for range 200 {
-			waiting.Push(backlog, netip.Addr{}, size, size, now)
+			waiting.Push(backlog, netip.Addr{}, size, size, mono.Never, now)
 		}
 		now, sent := now.Add(late), 0
 		waiting.Release(nil, func(bytes int) { backlog.Leave(c, bytes, now); sent++ }, now)
@@ -65,7 +65,7 @@ func signalsAtHalfTheRate(gap time.Duration) (signals int) {
 	}
 	for elapsed := apart; elapsed <= 1000*apart; elapsed += apart {
 		now := mono.Start.Add(elapsed)
-		waiting.Push(backlog, netip.Addr{}, size, size, now)
+		waiting.Push(backlog, netip.Addr{}, size, size, mono.Never, now)
 		if elapsed%gap == 0 {
 			waiting.Release(drop, func(bytes int) { backlog.Leave(c, bytes, now) }, now)
 		}

@@ -65,9 +65,9 @@ type Flow[B any] struct {
 }
 
 type batch[B any] struct {
-	value   B
-	size    int
-	arrived mono.Time
+	value          B
+	size           int
+	arrived, stale mono.Time
 }
 
 // New returns a Queue for a rate in bits a second.
@@ -81,7 +81,8 @@ func (q *Queue[B]) Quantum() int { return int(q.rate * quantum.Seconds()) }
 
 // Push adds a batch of size bytes for a peer, and returns when Pop is due. It returns
 // mono.Never, and keeps nothing, if the queue is out of room and the peer and f have their shares of it.
-func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], value B, size int, now mono.Time) mono.Time {
+// A batch that is popped once it is stale is for the caller to drop.
+func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], value B, size int, stale, now mono.Time) mono.Time {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(f.batches) == 0 {
@@ -104,7 +105,7 @@ func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], value B, size int, now mono.T
 	if q.held == 0 {
 		q.busy = now
 	}
-	f.batches = append(f.batches, batch[B]{value, size, now})
+	f.batches = append(f.batches, batch[B]{value, size, now, stale})
 	q.hold(f, size+batchOverhead)
 	return max(q.due(), now)
 }
@@ -132,16 +133,16 @@ func (q *Queue[B]) Pop(now mono.Time, signal func(B) (rest B, dropped int)) B {
 	defer q.mu.Unlock()
 	p := q.turns.next()
 	f := p.turns.next()
-	b := f.batches[0]
-	f.batches[0] = batch[B]{}
-	f.batches = f.batches[1:]
-	q.hold(f, -b.size-batchOverhead)
+	b := q.takeFirst(f)
 	long, dropped := now.Sub(b.arrived) > target, 0
 	if long {
 		q.full = now.Add(time.Second)
 	}
 	if f.codel.signal(long && len(f.batches) > 1, now) {
 		b.value, dropped = signal(b.value)
+	}
+	if now >= b.stale { // or a long backlog would go stale faster than its turns come
+		dropped = b.size
 	}
 	p.ended, f.ended = q.turns.end(p.ended, b.size-dropped), p.turns.end(f.ended, b.size-dropped)
 	if len(f.batches) > 0 {
@@ -153,6 +154,30 @@ func (q *Queue[B]) Pop(now mono.Time, signal func(B) (rest B, dropped int)) B {
 		q.turns.add(p, p.ended)
 	}
 	return b.value
+}
+
+func (q *Queue[B]) takeFirst(f *Flow[B]) batch[B] {
+	b := f.batches[0]
+	f.batches[0] = batch[B]{}
+	f.batches = f.batches[1:]
+	q.hold(f, -b.size-batchOverhead)
+	return b
+}
+
+// withdraw removes a flow's first batch, if it has one, at no cost to its share.
+func (q *Queue[B]) withdraw(f *Flow[B]) (value B, ok bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(f.batches) == 0 {
+		return value, false
+	}
+	if value = q.takeFirst(f).value; len(f.batches) == 0 {
+		f.peer.turns.remove(f)
+	}
+	if len(f.peer.turns.waiting) == 0 {
+		q.turns.remove(f.peer)
+	}
+	return value, true
 }
 
 // Full reports whether the rate has held packets up in the last second.

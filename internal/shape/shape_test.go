@@ -21,7 +21,7 @@ func TestAFloodLeavesRoomAndTurnsForOthers(t *testing.T) {
 	} {
 		q, now := New[string](8e6), mono.Start
 		pop := func() string { return q.Pop(now, func(b string) (string, int) { return b, 0 }) }
-		for q.Push(flooded, c.flow(), "flood", size, now) != mono.Never {
+		for q.Push(flooded, c.flow(), "flood", size, mono.Never, now) != mono.Never {
 			if q.held > 3*minRoom {
 				t.Fatalf("a flood %s is not bounded", name)
 			}
@@ -31,9 +31,9 @@ func TestAFloodLeavesRoomAndTurnsForOthers(t *testing.T) {
 			now = now.Add(time.Millisecond)
 			for range 2 {
 				pop()
-				q.Push(flooded, c.flow(), "flood", size, now)
+				q.Push(flooded, c.flow(), "flood", size, mono.Never, now)
 			}
-			if q.Push(c.lightTo, &light, "light", size/10, now) == mono.Never || pop() != "light" {
+			if q.Push(c.lightTo, &light, "light", size/10, mono.Never, now) == mono.Never || pop() != "light" {
 				t.Fatalf("a flood %s held up a light flow", name)
 			}
 		}

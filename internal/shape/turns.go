@@ -11,7 +11,7 @@ const advance = 3000
 
 // turns is start-time fair queueing (Goyal, Vin and Cheng, 1996). Members that have something
 // to send get equal numbers of bytes, and one that has had less than its share goes next.
-type turns[M any] struct {
+type turns[M comparable] struct {
 	// clock is the start of the turn in progress, in bytes that each member has had.
 	clock   int64
 	waiting []slot[M] // by start
@@ -27,6 +27,10 @@ func (t *turns[M]) add(member M, ended int64) {
 	start := max(ended, t.clock-1) // ahead of those that tie with the turn in progress
 	at := sort.Search(len(t.waiting), func(i int) bool { return t.waiting[i].start > start })
 	t.waiting = slices.Insert(t.waiting, at, slot[M]{member, start})
+}
+
+func (t *turns[M]) remove(member M) {
+	t.waiting = slices.DeleteFunc(t.waiting, func(s slot[M]) bool { return s.member == member })
 }
 
 // next removes the member whose turn has come.

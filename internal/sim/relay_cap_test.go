@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 
 	"laneway/internal/config"
@@ -39,5 +40,18 @@ func TestHandshakeDoesNotWaitInARelaysFullCap(t *testing.T) {
 		b.Start()
 		s.run(15 * second)
 		s.stallsAtMost(promise, []*sim.Flow{stream, back})
+	})
+}
+
+func TestAFloodThroughARelaysCapGetsItsShareBesideOtherPeers(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b := s.meetUnderARelaysCap(true)
+		flood := s.AddFlow(a, b, ms, 1000)
+		s.AddFlow(s.Hosts()[slices.IndexFunc(s.Hosts(), func(h *sim.Host) bool { return h != a && h != b })], a, 5*ms, 1000)
+		s.run(5 * second)
+		before := flood.Received
+		s.run(10 * second)
+		const half = 10 * 1e6 / 8 / 1100 / 2
+		s.want(float64(flood.Received-before) > 0.8*half, "%d datagrams arrived, of a share of %.0f", flood.Received-before, half)
 	})
 }

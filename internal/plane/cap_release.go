@@ -1,0 +1,92 @@
+package plane
+
+import (
+	"laneway/internal/mono"
+	"laneway/internal/offload"
+	"laneway/internal/packet"
+	"laneway/internal/shape"
+)
+
+// releaseCapped sends what the caps allow, and returns when they will allow more.
+func (o *Outbound) releaseCapped(now mono.Time) mono.Time {
+	return o.plane.timers.caps.Release(o.plane.signal, func(batch capped) { o.sendCapped(batch, now) }, now)
+}
+
+// emptyCaps sends what the caps would within shape.Grace, and returns the rest to the gates, which are handed over.
+func (p *Plane) emptyCaps(now mono.Time) {
+	for due := now; due <= now.Add(shape.Grace); {
+		due = p.timers.out.releaseCapped(due)
+	}
+	p.timers.caps.Abandon(func(batch capped) {
+		if batch.relay != nil || !p.returnToGate(batch, now) {
+			p.dropCapped(len(batch.packets))
+		}
+	}, now)
+}
+
+// signal marks a batch's first packet, or drops it and returns its length.
+func (p *Plane) signal(batch capped) (rest capped, dropped int) {
+	first := batch.packets[0]
+	if batch.relay == nil && packet.ECN(first[offload.HeaderLen:]) != packet.NotECT {
+		packet.SetECN(first[offload.HeaderLen:], packet.CE)
+		return batch, 0
+	}
+	n := 1
+	if batch.fragments {
+		n = len(batch.packets)
+	}
+	p.dropCapped(n + batch.joined)
+	dropped, batch.packets = sizeOf(batch.packets[:n]), batch.packets[n:]
+	return batch, dropped
+}
+
+func (o *Outbound) sendCapped(batch capped, now mono.Time) {
+	defer batch.backlog.Done()
+	if batch.relay != nil {
+		o.sendCappedFrame(batch, now)
+		return
+	}
+	o.lock(batch.queue)
+	if !o.plane.peers.shut(batch.peer, now) || !o.plane.returnToGate(batch, now) {
+		o.releasing = batch.backlog
+		for _, b := range batch.packets {
+			o.admit(batch.queue, b, now)
+		}
+		o.releasing = nil
+	}
+	o.Stamp()
+	o.Flush(now)
+}
+
+func (o *Outbound) sendCappedFrame(batch capped, now mono.Time) {
+	if len(batch.packets) == 0 {
+		return
+	}
+	if via := batch.relay.via.Load(); now < batch.stale && batch.backlog.Leave(capOn(*o.plane.caps.Load(), via.hop.route()), len(batch.packets[0]), now) {
+		o.frame(via, batch.channel, batch.packets, now)
+	} else {
+		o.plane.dropCapped(len(batch.packets))
+	}
+}
+
+// returnToGate takes a batch and the rest of its flow's backlog out of their cap, to wait ahead of the flow's later packets.
+// It fails if the flow has several gateways, as those packets may be at the gate of any.
+func (p *Plane) returnToGate(batch capped, now mono.Time) bool {
+	var s offload.Super
+	if len(batch.packets) == 0 || s.Parse(batch.packets[0]) != nil {
+		return false
+	}
+	addr, others, ok := p.routes.Load().Lookup(&s.Info.Flow)
+	if !ok || len(others) > 0 {
+		return false
+	}
+	var packets []gated
+	for next, more := batch, true; more; next, more = batch.backlog.Withdraw() {
+		for _, b := range next.packets {
+			packets = append(packets, gated{b, 1 + next.joined})
+		}
+	}
+	p.peers.keepFirst(addr, batch.queue, packets)
+	p.cfg.Alarm(now)
+	return true
+}
