@@ -274,6 +274,9 @@ func (l *lane) progress(p wire.Progress, fullSize int, delay time.Duration, now 
 	return arrived - min(arrived, confirmed)
 }
 
+// A queue under 1/slightQueue of the round trip does not show that a path limits a transfer, unless a window or marks keep it so short.
+const slightQueue = 20
+
 // sample brings the rates up to now, and returns how many datagrams have gone either way since the last call.
 // Only the trains that go with heavy flows keep a path's delay up to date.
 func (l *lane) sample(heavy bool, now mono.Time) (moved uint64) {
@@ -289,8 +292,11 @@ func (l *lane) sample(heavy bool, now mono.Time) (moved uint64) {
 	l.transfers = l.load.Bulk
 	gain := path.Gain(span, 2*slowInterval)
 	l.queuedShare *= 1 - gain
-	if heavy && l.path != nil && l.path.Delay.Standing() || l.recentMarked > fullLoss*max(1, l.recentSent) {
-		l.queued, l.queuedShare = now, l.queuedShare+gain
+	if marked := l.recentMarked > fullLoss*max(1, l.recentSent); marked || heavy && l.path != nil && l.path.Delay.Standing() {
+		l.queued = now
+		if marked || l.path.Delay.Queue() >= l.path.RTT.Smoothed/slightQueue || l.Window().Open {
+			l.queuedShare += gain
+		}
 	}
 	// Loss that is only presumed, after a late report, or that was another path's, shows no limit of this one.
 	if l.queued == now || l.loss() > fullLoss && l.droppedAt > max(l.movedAt, now.Add(-slowInterval)) {

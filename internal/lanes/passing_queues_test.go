@@ -1,8 +1,10 @@
 package lanes_test
 
 import (
+	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"laneway/internal/lanes"
 	"laneway/internal/sim"
@@ -50,6 +52,24 @@ func TestTwoEqualPathsAreNotSaidToBeOneBottleneck(t *testing.T) {
 		for _, bounds := range [][2]int{{tx.Bottlenecks, tx.MaxBottlenecks}, {rx.RxBottlenecks, rx.RxMaxBottlenecks}} {
 			if least, most := bounds[0], bounds[1]; least < 1 || least > 2 || most < 2 || most > len(flows) {
 				s.Errorf("two full paths count as %d to %d", least, most)
+			}
+		}
+	})
+}
+
+func TestWanderingDelayOnLongPathsIsNoBottleneck(t *testing.T) {
+	eachSeed(t, 8, sim.Link{Delay: 20 * ms, Rate: 100e6, Queue: 20 * ms}, func(s scene) {
+		s.start()
+		s.windows(20, 20, 20, 20, 20, 20)
+		s.w.Run(5 * second)
+		for step := range 200 {
+			for i := range s.w.Net.Links {
+				wave := 1 + math.Sin(float64(step*(i+4))/100)
+				s.w.Net.Links[i].Delay = 20*ms + time.Duration(wave*float64(700*time.Microsecond))
+			}
+			s.w.Run(50 * ms)
+			if n := s.status().Bottlenecks; n > 1 {
+				s.Fatalf("nearly idle paths count as %d bottlenecks", n)
 			}
 		}
 	})
