@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"laneway/internal/api"
 	"laneway/internal/api/apitest"
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 )
 
 func fixed(peers int) Source {
@@ -123,4 +125,13 @@ func TestAlertRules(t *testing.T) {
 	if out, err := exec.Command("promtool", "test", "rules", "../../packaging/alerts_test.yml").CombinedOutput(); err != nil {
 		t.Fatalf("promtool, from the package prometheus: %v\n%s", err, out)
 	}
+}
+
+func TestMissedPushSparesAHostWhoseBlocklistShrankUnseen(t *testing.T) {
+	symptom := errors.New("the alert names the host that got the push")
+	if out, err := exec.Command("promtool", "test", "rules", "testdata/unseen_push.yml").CombinedOutput(); err != nil {
+		t.Logf("promtool: %v\n%s", err, out)
+		symptom = nil
+	}
+	knownbug.Always(t, "missed-push-of-a-shorter-blocklist", symptom)
 }

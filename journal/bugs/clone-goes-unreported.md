@@ -22,3 +22,4 @@ A holder's address was first read as it was replaced. A log of two real Nebula 1
 Nebula clones that call only through a relay are not seen. One Nebula that calls from two addresses in turn, six times in five minutes, would pass for two.
 
 **Tests.** `TestTwoMachinesWithOneCertificateAreReported`, and `TestOneMachineIsNoDuplicateOfItself`, which restarts, upgrades, moves and renews one host.
+`TestNebulaClonesBehindARelayAreReported` is an expected failure, for what is left.

@@ -19,3 +19,4 @@ Its tunnel ends after `tunnels.inactivity_timeout`. `status` has a HEARD column 
 After 45 s it was not marked silent, though HEARD gave its age. Two Laneways and a 1.11.1 were.
 
 **Tests.** `TestALighthouseShowsADeadHostAsSilentAndThenForgetsIt` and `TestALighthouseKeepsAHostThatReportsRarelyThroughAnOutage`.
+`TestALighthouseShowsADeadHostAsSilentThoughItSentNoUpdate` is an expected failure, for what is left.

@@ -15,3 +15,4 @@ It reads its own `ALERTS` series to last until the lists agree. A week-long `res
 as a late copy of an old list is the newest file. Nor does the time of a host's last change, which a restart loses.
 
 **Test.** In `packaging/alerts_test.yml`. The expected failure that it replaces asked for the missed host to be named, which this does not do.
+`TestMissedPushSparesAHostWhoseBlocklistShrankUnseen` is an expected failure, for what is left.
