@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/handover"
 	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
@@ -63,12 +64,24 @@ func TestRelayKeepsOrderForANebulaWhenTheSendersHopMoves(t *testing.T) {
 
 func TestNebulaRelayOutlivesACrashWhileAFarHostIsDown(t *testing.T) {
 	t.Parallel()
-	replaceHopWhileAFarHostIsDown(t, func(a, _ node) { check(t, a.Restart()) })
+	replaceHopWhileAFarHostIsDown(t, noCallBack, func(a, _ node) { check(t, a.Restart()) })
+}
+
+func TestNebulaRelayOutlivesAFailedUpgradeWhileAFarHostIsDown(t *testing.T) {
+	t.Parallel()
+	o := replaceable(t)
+	o.Settings = noCallBack.Settings.With(lab.Settings{"listen.send_recv_error": "never"}) // or one may end the old hop
+	replaceHopWhileAFarHostIsDown(t, o, func(a, _ node) {
+		a.interruptAt("new", handover.StepCarrying)
+		if _, err := a.Upgrade(t.Context()); err == nil {
+			t.Fatal("the upgrade succeeded")
+		}
+	})
 }
 
 func TestNebulaRelayOutlivesARenewalWhoseFirstClosesAreLost(t *testing.T) {
 	t.Parallel()
-	replaceHopWhileAFarHostIsDown(t, func(a, relay node) {
+	replaceHopWhileAFarHostIsDown(t, noCallBack, func(a, relay node) {
 		// The relay drops the first ten closes, and all that follow a request which came before a close had passed.
 		check(t, relay.shell(fmt.Sprintf(`nft 'table ip closes { set closed { type ipv4_addr; flags dynamic; }; set hasty { type ipv4_addr; flags dynamic; };
 			chain in { type filter hook input priority 0; ip saddr != %v accept; meta l4proto != udp accept;
@@ -79,12 +92,12 @@ func TestNebulaRelayOutlivesARenewalWhoseFirstClosesAreLost(t *testing.T) {
 }
 
 // Nebula 1.9 panics at its check of an old hop, if a request on the new one is unanswered.
-func replaceHopWhileAFarHostIsDown(t *testing.T, replace func(a, relay node)) {
+func replaceHopWhileAFarHostIsDown(t *testing.T, o lab.DaemonOptions, replace func(a, relay node)) {
 	s := newSite(t, lab.Options{})
 	s.addLighthouse(ours, lab.DaemonOptions{})
 	lower := s.host("a", lab.NoNAT) // for a higher address, the relay would go back to the old hop instead
 	relay := s.addRelay("1.9.5")
-	a, down := s.start(lower, ours, noCallBack), s.addPunching(inTheOpen, "down", ours, lab.Settings{})
+	a, down := s.start(lower, ours, o), s.addPunching(inTheOpen, "down", ours, lab.Settings{})
 	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{down.Host}))
 	a.reach(down, patience)
 	check(t, s.Partition([]*lab.Host{down.Host}, []*lab.Host{relay.Host}))

@@ -28,7 +28,7 @@ If it does not, the request waits for four rounds that were each followed by an 
 A first version had no probe, and took four answered rounds for enough from any relay. Its own test then happened to drop every close, and the relay panicked.
 
 The record is 48 bytes a tunnel. The control goroutine only changes a map. Another goroutine writes the whole file, at most 100 kB/s, so a hub of 10,000 Nebulas writes it every 5 s at most.
-It names its host, since a copied machine image would otherwise close the original's tunnels. A successor in an upgrade does not read it.
+It names its host, since a copied machine image would otherwise close the original's tunnels. A successor in an upgrade does not read it, but [is handed those that are due](bugs/failed-upgrade-crashes-nebula-relay.md).
 
 ## Figures
 
@@ -52,4 +52,3 @@ Nebula 1.11 [counts the jump to the close's counter as loss](bugs/sealed-close-c
 ## What is left
 
 A host with no state directory saves nothing, and neither does one that crashes before a new tunnel is written. It then fares as a Nebula does. That is worse than with the guess, which is deleted.
-An upgrade forgets the closes that are still due.

@@ -44,6 +44,6 @@ The closes of a peer that has gone are kept for 10 minutes or more, in about 300
 
 ## What is left
 
-- An upgrade forgets former tunnels, after one round for any that a drain was waiting for.
+- After an upgrade or a restart, an ended tunnel's close goes twice ahead of the data, which does not wait for an answer. An upgrade forgets a former tunnel that still lives.
 - What an unanswered drain has sealed for the new tunnel follows the first round at once.
 - [Two cases on one way](bugs/closed-tunnel-takes-the-top-rank.md#what-is-left) put the same datagrams on the wire as a sender that is in order.

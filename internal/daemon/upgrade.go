@@ -168,6 +168,9 @@ func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 		if err != nil { // the state itself may be what the successor refused
 			p, err = d.rebuild(next.current, &handover.State{Conntrack: state.Conntrack, Served: served, LearnsNames: state.LearnsNames, DNS: state.DNS})
 		}
+		if err == nil { // for the tunnels that have gone with the successor
+			err = p.mesh.CloseLost(stopped.mesh.SealedCloses().Encode(), mono.Now())
+		}
 		return p, err
 	}
 	d.socket.shared, d.edge.shared = true, true

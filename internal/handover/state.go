@@ -77,6 +77,8 @@ type State struct {
 	LearnsNames time.Duration
 	// PathFailed is how long ago some path was last found dead, or 0 if none has been.
 	PathFailed time.Duration
+	// Closes are those still due to Nebulas for tunnels that have ended, as in the state directory.
+	Closes []byte
 	// FirstCalls are handshakes to hosts that have no tunnel yet, and so may run Nebula.
 	FirstCalls  []FirstCall
 	LastWays    []LastWay

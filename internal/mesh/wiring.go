@@ -30,7 +30,7 @@ func (m *Mesh) join(o Options, now mono.Time) {
 	m.rendezvous = rendezvous.New(env, others)
 	m.relays = relay.New(env, others)
 	m.closer = nebula.NewCloser(env, others)
-	m.nebulaPaths = nebula.NewPaths(env, others, m.closer.Record())
+	m.nebulaPaths = nebula.NewPaths(env, others, m.closer)
 	m.lanes = m.newLanes(o, env.Budget)
 	prober := nebula.NewProber(env)
 

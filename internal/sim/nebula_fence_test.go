@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -61,4 +62,20 @@ func TestNebulaRefusesAStalledRelaysBacklogBeforeItGetsNewData(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheCloseThatAFenceWillNeedOutlastsAnUpgrade(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.talk(a, b)
+		old := a.Peer(b).RemoteIndex
+		s.Net.Tap = func(sim.Datagram) bool { return false }
+		a.Do(func(m *mesh.Mesh, now mono.Time) { s.check(m.ClosePeer(b.Addr, now)) })
+		s.upgrade(a)
+		closes := s.record(wire.TypeClose)
+		s.run(promise)
+		s.want(slices.ContainsFunc(*closes, func(d sim.Datagram) bool {
+			h, _ := wire.ParseHeader(d.Data)
+			return d.To.Addr() == b.Public && h.Index == old
+		}), "the old tunnel was not closed")
+	})
 }

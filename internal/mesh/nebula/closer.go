@@ -1,6 +1,7 @@
 package nebula
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -79,13 +80,28 @@ type dueClose struct {
 	tunnel *hostmap.Tunnel
 }
 
-// CloseLost takes the encoded SealedCloses of a daemon that has ended without handing over. Each is sent once its peer has a new tunnel.
+// CloseLost takes the encoded SealedCloses of an earlier daemon. Each is sent once its peer has a primary, unless its tunnel has been handed over.
 func (c *Closer) CloseLost(record []byte, now mono.Time) error {
 	closes, err := decodeCloses(record, c.record.own)
+	known := c.record.all()
 	for _, lost := range closes {
-		c.add(lost.peer, dueClose{sealed: lost.sealed}, now)
+		if _, due := known[lost.sealed]; !due && !c.lives(lost.sealed, lost.peer) {
+			c.add(lost.peer, dueClose{sealed: lost.sealed}, now)
+		}
 	}
 	return err
+}
+
+// lives reports whether this host has the tunnel that a close would end.
+func (c *Closer) lives(sealed plane.SealedClose, peer netip.Addr) bool {
+	return slices.ContainsFunc(c.Table.WithRemoteIndex(sealed.Index()), func(t *hostmap.Tunnel) bool { return t.Peer.Addr == peer })
+}
+
+// ended returns the encoded closes of the tunnels that have.
+func (c *Closer) ended() []byte {
+	closes := c.record.all()
+	maps.DeleteFunc(closes, c.lives)
+	return c.record.encode(closes)
 }
 
 // Ensure makes t's close due.

@@ -63,7 +63,6 @@ type fences struct {
 	byPeer  map[netip.Addr]*fence
 	byIndex map[wire.Index]*fence
 	swept   mono.Time
-	record  *SealedCloses
 }
 
 // Succeeds precedes the change of a peer's primary from old, which may be nil, to t.
@@ -148,7 +147,7 @@ func (n *Paths) forget(peer netip.Addr, settled func(former) bool, now mono.Time
 			return false
 		}
 		delete(n.fences.byIndex, f.index)
-		n.fences.record.remove(f.saved)
+		n.closer.record.remove(f.saved)
 		return true
 	})
 	if len(fc.formers) == 0 {

@@ -16,8 +16,9 @@ func (n *Paths) AbortDrain(p *hostmap.Peer, now mono.Time) {
 	}
 }
 
-// Save notes when a path was last found dead.
+// Save notes when a path was last found dead, and the closes that are due.
 func (n *Paths) Save(state *handover.State, now mono.Time) {
+	state.Closes = n.closer.ended()
 	if n.failed != 0 {
 		state.PathFailed = max(1, now.Sub(n.failed))
 	}
@@ -25,6 +26,7 @@ func (n *Paths) Save(state *handover.State, now mono.Time) {
 
 // Inherit takes what Save has noted.
 func (n *Paths) Inherit(state *handover.State, now mono.Time) {
+	_ = n.closer.CloseLost(state.Closes, now) // which fails only if there are none, as from 0.2.0
 	if state.PathFailed > 0 {
 		n.failed = max(1, now.Add(-state.PathFailed))
 	}

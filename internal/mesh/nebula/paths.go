@@ -50,7 +50,8 @@ func pathStateOf(t *hostmap.Tunnel) *pathState { return hostmap.StateOf[pathStat
 // Paths is the PathController for Nebula peers. It gives each primary tunnel a compat.Monitor, and carries out its plans.
 type Paths struct {
 	hostmap.Env
-	mesh Mesh
+	mesh   Mesh
+	closer *Closer
 
 	byPrefix     map[wire.Index]*hostmap.Tunnel
 	revalidation *timer.Timer
@@ -62,9 +63,9 @@ type Paths struct {
 }
 
 // NewPaths returns a controller with no tunnels.
-func NewPaths(env hostmap.Env, mesh Mesh, record *SealedCloses) *Paths {
-	n := &Paths{Env: env, mesh: mesh, byPrefix: map[wire.Index]*hostmap.Tunnel{}, silent: map[*hostmap.Tunnel]bool{}}
-	n.fences = fences{byPeer: map[netip.Addr]*fence{}, byIndex: map[wire.Index]*fence{}, record: record}
+func NewPaths(env hostmap.Env, mesh Mesh, closer *Closer) *Paths {
+	n := &Paths{Env: env, mesh: mesh, closer: closer, byPrefix: map[wire.Index]*hostmap.Tunnel{}, silent: map[*hostmap.Tunnel]bool{}}
+	n.fences = fences{byPeer: map[netip.Addr]*fence{}, byIndex: map[wire.Index]*fence{}}
 	n.revalidation = env.Timers.New(n.revalidate)
 	return n
 }

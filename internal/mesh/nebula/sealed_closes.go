@@ -38,10 +38,16 @@ func newSealedCloses(own netip.Addr) *SealedCloses {
 func (s *SealedCloses) Changed() <-chan struct{} { return s.changed }
 
 // Encode returns what CloseLost reads. The closes are sorted, as they will be sent in this order.
-func (s *SealedCloses) Encode() []byte {
+func (s *SealedCloses) Encode() []byte { return s.encode(s.all()) }
+
+// all returns a copy of the closes, with their peers.
+func (s *SealedCloses) all() map[plane.SealedClose]netip.Addr {
 	s.mu.Lock()
-	peers := maps.Clone(s.peers)
-	s.mu.Unlock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.peers)
+}
+
+func (s *SealedCloses) encode(peers map[plane.SealedClose]netip.Addr) []byte {
 	own := s.own.As16()
 	b := append(make([]byte, 0, savedAddrLen+len(peers)*savedCloseLen), own[:]...)
 	for _, sealed := range slices.SortedFunc(maps.Keys(peers), func(a, b plane.SealedClose) int { return bytes.Compare(a[:], b[:]) }) {
