@@ -128,11 +128,11 @@ func (f *managedFleet) token(flags ...string) string {
 }
 
 // editRules publishes the shared rules with one text replaced by another.
-func (f *managedFleet) editRules(old, next string) {
+func (f *managedFleet) editRules(old, next string, flags ...string) {
 	f.t.Helper()
 	path := filepath.Join(f.lab.Dir, "rules.yml")
 	check(f.t, os.WriteFile(path, []byte(strings.Replace(f.run("policy"), old, next, 1)), 0o600))
-	f.run("policy", path)
+	f.run(append([]string{"policy", path}, flags...)...)
 }
 
 func (f *managedFleet) status() (s admin.Status) {

@@ -38,23 +38,41 @@ func (m *machine) runCloudInit(userData string) {
 		cloud-init init --local; cloud-init init; cloud-init single --name runcmd; cloud-init single --name scripts-user`)
 }
 
-func TestAdoptionOfAHostThatCameFromNebula(t *testing.T) {
-	t.Parallel()
+// bootAuthority returns a machine that runs one, with a token in /token, and the configuration of its host north in a directory.
+func bootAuthority(t *testing.T, dir string) *machine {
+	t.Helper()
 	l := lab.ForTest(t, lab.Options{Hosts: 1})
 	m := boot(t, l, l.Hosts[0])
 	m.run("laneway init --dir /var/lib/laneway-fleet north --lighthouse " + m.Underlay4().String() + `
-		install -D -m 640 -g laneway /var/lib/laneway-fleet/north.yml /etc/nebula/config.yml
+		install -D -m 640 -g laneway /var/lib/laneway-fleet/north.yml ` + dir + `/config.yml
 		systemctl start laneway-fleet; laneway fleet token >/token`)
-	refuses := func(why, script string) {
-		t.Helper()
-		if said, err := m.try(script); err == nil || !strings.Contains(said, why) {
-			t.Fatalf("%s: %v\n%s", script, err, said)
-		}
+	return m
+}
+
+func (m *machine) refuses(why, script string) {
+	m.t.Helper()
+	if said, err := m.try(script); err == nil || !strings.Contains(said, why) {
+		m.t.Fatalf("%s: %v\n%s", script, err, said)
 	}
+}
+
+func TestTheUnitStartsAfterATrialRunAsRoot(t *testing.T) {
+	t.Parallel()
+	m := bootAuthority(t, "/etc/laneway")
+	m.run(`laneway join /token; laneway -config /etc/laneway &
+		until [ -e /etc/laneway/state ]; do sleep 0.1; done; kill $!; wait
+		systemctl enable --now laneway`)
+	// On a host in no fleet, that folder may be the operator's, with a blocklist.
+	m.refuses("permission denied", "rm /etc/laneway/fleet.yml; laneway reload")
+}
+
+func TestAdoptionOfAHostThatCameFromNebula(t *testing.T) {
+	t.Parallel()
+	m := bootAuthority(t, "/etc/nebula")
 	const fromFile = "runs from the file /etc/nebula/config.yml"
-	refuses(fromFile, "echo LANEWAY_CONFIG=/etc/nebula/config.yml >/etc/default/laneway; laneway join /token")
-	refuses(fromFile, "systemctl start laneway; laneway join /token --dir /etc/nebula")
-	refuses("restart it", `echo 'LANEWAY_CONFIG="/etc/nebula/"' >/etc/default/laneway; laneway join /token`)
+	m.refuses(fromFile, "echo LANEWAY_CONFIG=/etc/nebula/config.yml >/etc/default/laneway; laneway join /token")
+	m.refuses(fromFile, "systemctl start laneway; laneway join /token --dir /etc/nebula")
+	m.refuses("restart it", `echo 'LANEWAY_CONFIG="/etc/nebula/"' >/etc/default/laneway; laneway join /token`)
 	m.run("systemctl restart laneway; laneway join /token; laneway reload; test ! -e /etc/laneway/config.yml")
 	m.await("laneway fleet status | grep '^1 of 1 host online'")
 }

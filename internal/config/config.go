@@ -36,6 +36,8 @@ type Config struct {
 	LocalAPI        LocalAPI
 	State           State
 	Fleet           Fleet
+
+	UntilRestart UntilRestart // which no file sets
 }
 
 // PKI names this host's credentials. CA, Cert and Key each hold a path or inline PEM.
@@ -85,7 +87,12 @@ type Lighthouse struct {
 	LocalAllow        LocalAllowList
 	AdvertiseAddrs    []HostPort // port 0 means the listen port
 	CalculatedRemotes []CalculatedRemote
+	// AlsoClient has a lighthouse use its Hosts as any host does. No file sets it: a fleet does, for one that its rules do not name.
+	AlsoClient bool
 }
+
+// IsClient reports whether the host queries its Hosts, and reports to them.
+func (l *Lighthouse) IsClient() bool { return !l.AmLighthouse || l.AlsoClient }
 
 // CalculatedRemote guesses an underlay address for the overlay addresses in Overlay: the prefix bits
 // of Mask, then the remaining bits of the overlay address. Overlay and Mask are of one family.

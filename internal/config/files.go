@@ -17,6 +17,10 @@ const (
 	// It leaves room for a blocklist of 50,000 fingerprints, beside the largest policy of a fleet as PEM.
 	MaxSize = 10 << 20
 
+	// StateFolder, in the configuration's directory, is where a fleet's host keeps its state if it has no other place.
+	// It holds no YAML, and is closed to the daemon if a run by another user has left it.
+	StateFolder = "state"
+
 	// maxEntries bounds the walk of a directory, in case -config names the wrong one.
 	maxEntries = 10_000
 )
@@ -124,7 +128,9 @@ func (w *walker) visit(path string, entry fs.DirEntry, ancestors []fs.FileInfo) 
 			return nil
 		}
 		before := len(w.files)
-		if err := w.walk(path, append(ancestors, info)); err != nil {
+		if err := w.walk(path, append(ancestors, info)); errors.Is(err, fs.ErrPermission) && len(ancestors) == 1 && entry.Name() == StateFolder && info.Mode().Perm() == 0o700 {
+			w.closedState = err
+		} else if err != nil {
 			return err
 		}
 		if len(w.files) > before {

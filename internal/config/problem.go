@@ -35,6 +35,7 @@ const maxProblems = 50
 // report collects the problems of one load, so that an operator sees them all at once.
 type report struct {
 	warnings, errors []Problem
+	closedState      error // why StateFolder cannot be listed
 }
 
 func (r *report) warn(p Problem) { r.warnings = appendBounded(r.warnings, p) }

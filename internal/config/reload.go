@@ -1,6 +1,21 @@
 package config
 
-import "reflect"
+import (
+	"net/netip"
+	"reflect"
+)
+
+// UntilRestart is what a host that a fleet has made a lighthouse goes on using while it does not yet run as one.
+type UntilRestart struct{ Lighthouses, Relays []netip.Addr }
+
+// inRoleOf returns a copy of c that suits the role of a running host.
+func (c *Config) inRoleOf(running *Config) *Config {
+	next := *c
+	if !running.Lighthouse.AmLighthouse && c.UntilRestart.Lighthouses != nil {
+		next.Lighthouse.Hosts, next.Relay.Relays = c.UntilRestart.Lighthouses, c.UntilRestart.Relays
+	}
+	return &next
+}
 
 // Changes lists the keys that differ between two configurations.
 type Changes struct {
@@ -13,7 +28,7 @@ type Changes struct {
 func Diff(running, loaded *Config) Changes {
 	var changes Changes
 	before := settings(running)
-	for i, s := range settings(loaded) {
+	for i, s := range settings(loaded.inRoleOf(running)) {
 		switch {
 		case reflect.DeepEqual(before[i].field.Interface(), s.field.Interface()):
 		case s.restart:
@@ -30,12 +45,12 @@ func Diff(running, loaded *Config) Changes {
 
 // Reloaded returns what is in force after a reload: loaded, but with the running values of the keys that need a restart.
 func Reloaded(running, loaded *Config) *Config {
-	next := *loaded
+	next := loaded.inRoleOf(running)
 	before := settings(running)
-	for i, s := range settings(&next) {
+	for i, s := range settings(next) {
 		if s.restart {
 			s.field.Set(before[i].field)
 		}
 	}
-	return &next
+	return next
 }

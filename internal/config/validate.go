@@ -15,6 +15,9 @@ func (f *File) validate(r *report) {
 			r.fail(f.Problem(key, "is missing: give a path or inline PEM"))
 		}
 	}
+	if r.closedState != nil && f.Config.Fleet.Policy == "" {
+		r.fail(Problem{File: f.path, Cause: r.closedState.Error()})
+	}
 	f.validateLighthouse(r)
 	f.validateStats(r)
 	if c := f.Config; len(c.Firewall.Inbound)+len(c.Firewall.Outbound) == 0 && !c.Tun.Disabled && len(r.errors) == 0 {

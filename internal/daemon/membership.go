@@ -44,7 +44,7 @@ func (f *leftFleet) warning() string {
 func (l *loaded) readFleet(path string, m pki.Material, before memory) error {
 	cfg, dir := l.file.Config, l.state
 	if info, err := os.Stat(path); dir == statedir.None && err == nil && info.IsDir() {
-		dir = statedir.Dir(filepath.Join(path, "state")) // a member needs one, and its directory is its own
+		dir = statedir.Dir(filepath.Join(path, config.StateFolder)) // a member needs one, and its directory is its own
 	}
 	if cfg.Fleet.Policy == "" {
 		l.readLeftFleet(dir, m, before.fleet)

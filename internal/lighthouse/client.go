@@ -21,10 +21,14 @@ func (d *Discovery) Query(host netip.Addr) Output {
 			out.Resolve = append(out.Resolve, remote.Host)
 		}
 	}
-	if d.cfg.Lighthouse.AmLighthouse || d.IsLighthouse(host) {
+	// A host that a fleet has made a lighthouse is not at its new port until it restarts.
+	if !d.cfg.Lighthouse.IsClient() || d.IsLighthouse(host) && d.cfg.Fleet.Policy == "" {
 		return out
 	}
 	for _, lighthouse := range d.cfg.Lighthouse.Hosts {
+		if d.IsLighthouse(host) && (lighthouse == host || d.tunnels[lighthouse] == nil) { // or the calls to two dead ones would keep each other going
+			continue
+		}
 		if form := d.formFor(lighthouse); form == wire.NewForm || host.Is4() {
 			d.send(&out, lighthouse, &wire.Meta{Type: wire.MetaQuery, Form: form, Host: host})
 		}
@@ -47,7 +51,7 @@ func (d *Discovery) formFor(lighthouse netip.Addr) wire.AddrForm {
 // reports says whether this host sends updates at all.
 func (d *Discovery) reports() bool {
 	c := &d.cfg.Lighthouse
-	return !c.AmLighthouse && c.Interval > 0 && len(c.Hosts) > 0
+	return c.IsClient() && c.Interval > 0 && len(c.Hosts) > 0
 }
 
 // UpdateSoon makes an update due within a second, so that many callers share one.

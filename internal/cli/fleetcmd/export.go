@@ -108,10 +108,17 @@ func (o *exportOptions) forHost(f *fleet, name string) (*exported, error) {
 		return nil, err
 	}
 	e, err := exportFor(p, certs, own)
-	if err == nil && own == nil && h.Membership != nil {
+	if err != nil {
+		return nil, err
+	}
+	if own == nil && h.Membership != nil {
 		e.caveats = append(e.caveats, "the host has not reported its own settings: if it has fleet.shared_rules: false or other CAs, give those with --config")
 	}
-	return e, err
+	if h.Witness && e.Lighthouse.AmLighthouse {
+		e.caveats = append(e.caveats, "the authority waits for this lighthouse's copy of the records, which Nebula does not keep: "+
+			"after its rollback, start the authority once with --trust-database")
+	}
+	return e, nil
 }
 
 // ownSettings returns nil if they are not known.

@@ -116,3 +116,24 @@ func TestNoHostIsCalledCoveredThatMayRunWithoutTheFleet(t *testing.T) {
 		t.Errorf("its problems are %+v", problems)
 	}
 }
+
+func TestTheEndOfACAIsNotClaimedForHostsThatNeedAnExport(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.refuses("stopped", "rotate-ca")
+	r.refuses("stopped", "rotate-ca", "--force")
+	wantText(t, r.run("rotate-ca", "--force"), `(?s)is retired.*go on trusting.*fleet export.*: north\.$`)
+}
+
+func TestAFleetGoesOnWithoutALighthouseThatIsRolledBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north := r.lighthouse()
+	wantText(t, r.run("export", "north"), "warning: .*--trust-database")
+	north.stop()
+	r.stop()
+	r.serveTrusting(true).add("a")
+	r.stop()
+	r.serve().run("revoke", "a")
+	r.run("export", "north")
+}

@@ -34,10 +34,10 @@ func rotateCommand() *cobra.Command {
 then trust the new one alone. If this is interrupted, run it again.
 
 After each of the first two stages it stops if a host has not confirmed it, and names all such hosts.
-One that has joined and is switched off catches up by itself later, so it is safe to go on with --force.
+One that follows the fleet and is switched off catches up by itself later, so it is safe to go on with --force.
 While another CA is trusted it stops after the first stage, as that one's hosts must be given the new CA by hand.
 Each stage also waits until a lighthouse has stored it.
-To one that has not joined, first give the file from 'laneway fleet export NAME', at both stops.`,
+To one that has not joined or runs Nebula, give the file from 'laneway fleet export NAME', at both stops and at the end.`,
 		Args: cobra.NoArgs,
 		RunE: onFleet(o.run),
 	}
@@ -73,8 +73,21 @@ func (o *rotateOptions) run(f *fleet, _ []string) (err error) {
 		}
 		if stage == admin.Renewing {
 			f.say("The old CA is retired. The new one expires on %s.", signing.NotAfter().UTC().Format(time.DateOnly))
+			o.nameThoseBehind(f)
 			return nil
 		}
+	}
+}
+
+// nameThoseBehind comes after the last stage. The files that were exported at the stops have both CAs.
+func (o *rotateOptions) nameThoseBehind(f *fleet) {
+	tally, err := o.AwaitHosts(f.ctx, hostsTime)
+	if err == nil && !tally.Complete() {
+		f.say("These hosts go on trusting the old CA until they have the newest policy.")
+		f.nameTheRest(tally, math.MaxInt32)
+	}
+	if err != nil { // which is no failure, as a second run would begin another change
+		f.warn("see 'laneway fleet status' for the hosts that still trust it, and give a new export to each that has not joined: %v", err)
 	}
 }
 
@@ -125,7 +138,7 @@ func (o *rotateOptions) complete(f *fleet, stage admin.Stage) error {
 		}
 		o.force = false
 	}
-	if stage == admin.Renewing && tally.Confirmed+len(tally.NotJoined) > 0 {
+	if stage == admin.Renewing && tally.Confirmed+len(tally.NotJoined)+len(tally.Unsure) > 0 {
 		f.say("Waiting %v for them to replace their tunnels.", tunnelTime)
 		time.Sleep(tunnelTime)
 	}

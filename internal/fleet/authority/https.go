@@ -39,8 +39,7 @@ type caller struct {
 func (c caller) id() string { return store.HostID(c.key) }
 
 func (a *authority) serveHTTPS(ctx context.Context, listener net.Listener) error {
-	// Hosts pin the key, and read nothing else of the certificate.
-	key, template := a.Keys.Signing, &x509.Certificate{}
+	key, template := a.Keys.Signing, protocol.Template(a.Addresses)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return err

@@ -34,8 +34,7 @@ func (s *Signed) Apply(own *config.Config, m pki.Material) (*config.Config, pki.
 			addrs = append(addrs, n.Addr())
 		}
 	}
-	s.Rules.addLighthouses(&cfg, addrs)
-	s.Rules.addRelays(&cfg, addrs)
+	s.Rules.addRoles(&cfg, addrs)
 	if cfg.Fleet.SharedRules {
 		shared := s.Rules.For(groups)
 		cfg.Firewall.Inbound = slices.Concat(cfg.Firewall.Inbound, shared.Inbound)
@@ -69,12 +68,29 @@ func configRules(rules []Rule) (converted []config.Rule) {
 	return converted
 }
 
-func (r *Rules) addLighthouses(cfg *config.Config, own []netip.Addr) {
+// addRoles makes a lighthouse or a relay of the host with some addresses, or gives it those of the fleet.
+func (r *Rules) addRoles(cfg *config.Config, own []netip.Addr) {
+	isOwn := func(a netip.Addr) bool { return slices.Contains(own, a) }
+	if slices.ContainsFunc(r.Relays, isOwn) {
+		cfg.Relay = config.Relay{AmRelay: true}
+	}
+	lighthouses, relays := union(cfg.Lighthouse.Hosts, r.addStaticHosts(cfg, own)), cfg.Relay.Relays
+	if cfg.Relay.UseRelays {
+		relays = union(relays, r.Relays)
+	}
+	if i := slices.IndexFunc(r.Lighthouses, func(l Lighthouse) bool { return isOwn(l.Addr) }); i >= 0 {
+		cfg.Lighthouse.AmLighthouse, cfg.Listen.Port = true, cmp.Or(cfg.Listen.Port, r.Lighthouses[i].Remotes[0].Port)
+		cfg.UntilRestart = config.UntilRestart{Lighthouses: lighthouses, Relays: relays}
+	} else { // one that is a lighthouse all the same may have clients of its own, but the fleet's hosts do not report to it
+		cfg.Lighthouse.Hosts, cfg.Relay.Relays, cfg.Lighthouse.AlsoClient = lighthouses, relays, true
+	}
+}
+
+// addStaticHosts says where the other lighthouses are, and returns them.
+func (r *Rules) addStaticHosts(cfg *config.Config, own []netip.Addr) (others []netip.Addr) {
 	cfg.StaticHosts = slices.Clone(cfg.StaticHosts)
-	var others []netip.Addr
 	for _, l := range r.Lighthouses {
 		if slices.Contains(own, l.Addr) {
-			cfg.Lighthouse.AmLighthouse, cfg.Listen.Port = true, cmp.Or(cfg.Listen.Port, l.Remotes[0].Port)
 			continue
 		}
 		i, found := slices.BinarySearchFunc(cfg.StaticHosts, l.Addr, func(h config.StaticHost, a netip.Addr) int { return h.Addr.Compare(a) })
@@ -84,18 +100,7 @@ func (r *Rules) addLighthouses(cfg *config.Config, own []netip.Addr) {
 		cfg.StaticHosts[i].Remotes = union(cfg.StaticHosts[i].Remotes, l.Remotes)
 		others = append(others, l.Addr)
 	}
-	if !cfg.Lighthouse.AmLighthouse {
-		cfg.Lighthouse.Hosts = union(cfg.Lighthouse.Hosts, others)
-	}
-}
-
-func (r *Rules) addRelays(cfg *config.Config, own []netip.Addr) {
-	switch {
-	case slices.ContainsFunc(r.Relays, func(a netip.Addr) bool { return slices.Contains(own, a) }):
-		cfg.Relay = config.Relay{AmRelay: true}
-	case cfg.Relay.UseRelays && !cfg.Lighthouse.AmLighthouse:
-		cfg.Relay.Relays = union(cfg.Relay.Relays, r.Relays)
-	}
+	return others
 }
 
 // followCAs repeats each rule that names one of the fleet's CAs for the others, so that it outlasts a change of CA.

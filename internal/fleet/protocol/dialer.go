@@ -53,12 +53,17 @@ func (d *Dialer) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	}
 	results, over := make(chan attempt), make(chan struct{})
 	defer close(over)
+	var attempts []func() (net.Conn, error)
+	for _, i := range rand.Perm(len(addresses)) {
+		attempts = append(attempts, func() (net.Conn, error) { return d.connect(ctx, addresses[i]) })
+	}
+	attempts = append(attempts, func() (net.Conn, error) { return d.connectHere(ctx, addresses) })
 	var failures []string
 	strangers := 0
-	for order := rand.Perm(len(addresses)); len(failures) < len(addresses); {
-		if len(order) > 0 {
-			go func(address config.HostPort) {
-				conn, err := d.connect(ctx, address)
+	for left := len(attempts); left > 0; {
+		if len(attempts) > 0 {
+			go func(connect func() (net.Conn, error)) {
+				conn, err := connect()
 				select {
 				case results <- attempt{conn, err}:
 				case <-over:
@@ -66,8 +71,8 @@ func (d *Dialer) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 						conn.Close()
 					}
 				}
-			}(addresses[order[0]])
-			order = order[1:]
+			}(attempts[0])
+			attempts = attempts[1:]
 		}
 		select {
 		case r := <-results:
@@ -80,7 +85,9 @@ func (d *Dialer) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 			if strangers == len(addresses) {
 				return nil, r.err
 			}
-			failures = append(failures, r.err.Error())
+			if left--; !errors.Is(r.err, errNotHere) {
+				failures = append(failures, r.err.Error())
+			}
 		case <-time.After(stagger):
 		}
 	}
