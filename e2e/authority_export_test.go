@@ -7,10 +7,12 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/protocol"
 	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
@@ -94,6 +96,24 @@ func TestEachNebulaReadsExportedRulesAsLanewayDoes(t *testing.T) {
 	if delete(wrong, "1.6.1 gateway"); len(wrong) > 0 {
 		t.Error(wrong)
 	}
+}
+
+func TestAnExportFollowsAReload(t *testing.T) {
+	t.Parallel()
+	f := newManagedFleet(t, lab.Options{})
+	vault := f.add("vault")
+	f.awaitOnline(vault)
+	f.editRules("inbound: []", "inbound: [{proto: tcp, port: 22, host: any}]")
+	wantOutput(t, f.run("export", "vault"), "inbound:") // by when the host's request waits for news
+	vault.write("own.yml", "fleet: {shared_rules: false}")
+	_, err := vault.api().Reload(t.Context())
+	check(t, err)
+	eventually(t, protocol.PollTime*2/3, func() error {
+		if strings.Contains(f.run("export", "vault"), "inbound:") {
+			return errors.New("the export has the rules that the host has declined")
+		}
+		return nil
+	})
 }
 
 func TestALighthouseThatIsRolledBackIsStillOne(t *testing.T) {

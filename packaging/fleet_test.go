@@ -69,6 +69,7 @@ func TestTheUnitStartsAfterATrialRunAsRoot(t *testing.T) {
 func TestAdoptionOfAHostThatCameFromNebula(t *testing.T) {
 	t.Parallel()
 	m := bootAuthority(t, "/etc/nebula")
+	m.refuses("--dir /etc/nebula", "laneway join /token")
 	const fromFile = "runs from the file /etc/nebula/config.yml"
 	m.refuses(fromFile, "echo LANEWAY_CONFIG=/etc/nebula/config.yml >/etc/default/laneway; laneway join /token")
 	m.refuses(fromFile, "systemctl start laneway; laneway join /token --dir /etc/nebula")

@@ -45,14 +45,17 @@ type agentBasis struct {
 	key   string
 	mark  uint32
 	dir   statedir.Dir
+	own   string // which it would otherwise report only after its open request, too late for an export
 }
 
 func basisOf(c *inForce) agentBasis {
 	if c.member == nil {
 		return agentBasis{}
 	}
-	return agentBasis{c.member.state.Policy.Key, string(c.id.PublicKey()), c.cfg.Listen.SoMark, c.member.dir}
+	return agentBasis{c.member.state.Policy.Key, string(c.id.PublicKey()), c.cfg.Listen.SoMark, c.member.dir, fmt.Sprint(c.member.describeOwn())}
 }
+
+func (m *membership) describeOwn() *policy.Own { return m.state.Policy.OwnOf(m.own, m.material.CAs) }
 
 func newFollower(b *backend) *follower {
 	return &follower{settings: b.settings, version: b.version, snapshot: b.snapshot}
@@ -91,10 +94,7 @@ func (f *follower) InForce() (*agent.State, *config.Config, *pki.Identity) {
 	return c.member.state, c.cfg, c.id
 }
 
-func (f *follower) Own() *policy.Own {
-	m := f.current.Load().member
-	return m.state.Policy.OwnOf(m.own, m.material.CAs)
-}
+func (f *follower) Own() *policy.Own { return f.current.Load().member.describeOwn() }
 
 func (f *follower) Change(ctx context.Context, change func(enforce func(*agent.State) error)) {
 	select {

@@ -6,7 +6,7 @@
 
 **Cause.** `--dir` defaulted to `/etc/laneway`, whatever the daemon read. Nothing checked that the daemon read a directory at all.
 
-**Fix.** `join` takes the path from the daemons that run in its network namespace, and from the unit. It refuses, before it uses the token, if they differ or if the path is a file.
+**Fix.** `join` takes the path from the daemons that run in its network namespace, and from the unit. It refuses, before it uses the token, if they differ or if the path is a file. Nor does it make a new host by default on a machine whose `/etc/nebula` has a certificate of this fleet.
 
 **Tried or considered.** Asking the daemon's API would miss a running 0.2.0, so it reads the command line of the process that holds the control socket. Searching all processes by name would let any user steer root's token into a directory of theirs. Writing `fleet.policy` into a single configuration file would spare a restart, but such files usually belong to configuration management, which would take it out again.
 

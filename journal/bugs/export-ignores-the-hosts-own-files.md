@@ -6,7 +6,7 @@
 
 **Cause.** The policy was applied to an empty configuration, and only part of the result was printed.
 
-**Fix.** Members report the few settings on which the policy depends, and the export is worked out from those. For other hosts they come from `--config`, which is remembered, or from the file that `init` wrote. While the fleet has only ever had one CA, the host must have it, so the file leaves `pki.ca` alone. Own rules with `ca_sha` get their copies for a new CA.
+**Fix.** Members report the few settings on which the policy depends, at once after a reload, and the export is worked out from those. For other hosts they come from `--config`, which is remembered, or from the file that `init` wrote. While the fleet has only ever had one CA, the host must have it, so the file leaves `pki.ca` alone. Own rules with `ca_sha` get their copies for a new CA.
 
 **Tried or considered.** Always writing the rules' port would move a lighthouse that is behind a port forward, and Nebula's merge has no way to give a default. A flag for each setting would have been six, and forgotten at the next export. Leaving the CA out altogether would break scripts that read it from the output, so it is printed under `x-ca`.
 

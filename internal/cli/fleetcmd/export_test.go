@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/pki"
@@ -64,12 +65,16 @@ func TestAHostThatIsRolledBackKeepsItsRoleAndItsOwnSettings(t *testing.T) {
 	south, vault := r.add("south").start(), r.add("vault")
 	write(t, vault.file(memberFile), read(t, vault.file(memberFile))+"  shared_rules: false\n")
 	write(t, vault.file("a-port.yml"), "listen: {port: 5000}")
+	write(t, vault.file("customer.yml"), "pki: {ca: "+newRig(t).file("ca.crt")+"}")
 	check(t, vault.load())
 	vault.start()
 	r.run("policy", r.rules("lighthouses:\n", "lighthouses:\n  south: 192.0.2.2:4243\n  vault: 192.0.2.3:4244\n"))
 	r.run("policy", r.rules("inbound: []", "inbound: [{proto: tcp, port: 22, host: any}]"))
 	for h, want := range map[*host]string{south: "true 4243 2 true", vault: "true 5000 1 false"} {
-		cfg, _ := h.takeExport(h.cert().Name())
+		cfg, m := h.takeExport(h.cert().Name())
+		if _, _, id := h.InForce(); len(m.CAs) != len(id.CAs()) {
+			t.Errorf("%s trusts %v", h.cert().Name(), m.CAs)
+		}
 		if got := fmt.Sprint(cfg.Lighthouse.AmLighthouse, cfg.Listen.Port, len(cfg.Firewall.Inbound), cfg.Fleet.SharedRules); got != want {
 			t.Errorf("%s has %s for am_lighthouse, its port, the count of its rules and shared_rules, want %s", h.cert().Name(), got, want)
 		}
@@ -115,6 +120,8 @@ func TestNoHostIsCalledCoveredThatMayRunWithoutTheFleet(t *testing.T) {
 	if problems := r.row("back").Problems; len(problems) != 1 || problems[0].Check != "not_covered" {
 		t.Errorf("its problems are %+v", problems)
 	}
+	r.ahead.Store(int64(defaultLifetime - time.Hour))
+	wantText(t, fmt.Sprint(r.row("back").Problems), "expires in .* laneway fleet export 10")
 }
 
 func TestTheEndOfACAIsNotClaimedForHostsThatNeedAnExport(t *testing.T) {

@@ -53,13 +53,14 @@ type exported struct {
 
 // exportFor returns the file of the host that has certs, or of any host if there are none. own is nil if it is not known.
 func exportFor(p *policy.Signed, certs []cert.Certificate, own *policy.Own) (*exported, error) {
-	cfg, trust, err := p.Additions(*cmp.Or(own, &policy.Own{}), certs)
+	assumed := *cmp.Or(own, &policy.Own{})
+	cfg, trust, err := p.Additions(assumed, certs)
 	if err != nil {
 		return nil, fmt.Errorf("the host's own CAs: %w", err)
 	}
 	e := &exported{serial: p.Serial}
 	e.PKI.Cert, e.PKI.Blocklist, e.PKI.DisconnectInvalid = pki.EncodeCerts(certs...), trust.Blocklist, true
-	if len(p.Trusted) == 1 && len(p.Lineage) == 1 && len(p.Dropped) == 0 {
+	if len(p.Trusted) == 1 && len(p.Lineage) == 1 && len(p.Dropped) == 0 && !assumed.OnlyOtherCAs {
 		e.OnlyCA = p.CAs
 	} else {
 		e.PKI.CA = pki.EncodeCerts(trust.CAs...)

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -18,7 +16,6 @@ import (
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/pki"
-	"laneway/internal/units"
 )
 
 const tokenVariable = "LANEWAY_TOKEN"
@@ -86,7 +83,7 @@ func (o *joinOptions) run(cmd *cobra.Command, args []string) error {
 	update, err := o.persist(cmd, func(ctx context.Context) (*protocol.Update, error) {
 		return o.ask(ctx, client, token.Key, dir, request)
 	})
-	if protocol.IsFinal(err) {
+	if protocol.IsFinal(err) || errors.Is(err, errIsNebulas) {
 		return dir.refused(err)
 	} else if err != nil {
 		return err
@@ -108,13 +105,13 @@ func (o *joinOptions) run(cmd *cobra.Command, args []string) error {
 }
 
 func (o *joinOptions) openDir() (_ *hostDir, err error) {
-	daemons := findDaemonPaths()
-	if o.dir == "" {
-		if o.dir, err = daemons.choose(); err != nil {
+	path, daemons := o.dir, findDaemonPaths()
+	if path == "" {
+		if path, err = daemons.choose(); err != nil {
 			return nil, err
 		}
 	}
-	return openHostDir(o.dir, daemons)
+	return openHostDir(path, daemons)
 }
 
 func (o *joinOptions) token(cmd *cobra.Command, args []string) (protocol.Token, error) {
@@ -147,6 +144,8 @@ func (o *joinOptions) token(cmd *cobra.Command, args []string) (protocol.Token, 
 // errLocal marks a failure that another try would not remove.
 type errLocal struct{ error }
 
+func (e errLocal) Unwrap() error { return e.error }
+
 func (o *joinOptions) ask(ctx context.Context, client *protocol.Client, fleetKey policy.Key, dir *hostDir, request protocol.Join) (*protocol.Update, error) {
 	hello, err := client.Hello(ctx)
 	if err != nil {
@@ -158,47 +157,18 @@ func (o *joinOptions) ask(ctx context.Context, client *protocol.Client, fleetKey
 	if err := client.Identify(ctx, dir.own.Curve, dir.own.Key); err != nil {
 		return nil, errLocal{err}
 	}
-	if dir.adopted() && !dir.follows(fleetKey) && !o.ownBlocklist {
-		if err := checkBlocklist(ctx, client, fleetKey, dir, request); err != nil {
-			return nil, err
-		}
+	dry := dryRun{client, fleetKey, request}
+	switch {
+	case dir.follows(fleetKey):
+	case dir.adopted() && !o.ownBlocklist:
+		err = dry.checkBlocklist(ctx, dir)
+	case !dir.adopted() && o.dir == "":
+		err = dry.checkNotNebulas(ctx)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return client.Join(ctx, request)
-}
-
-// checkBlocklist stops the adoption of a network whose revocations the fleet lacks. Only the operator
-// can add them, since any host could otherwise shut out any other.
-func checkBlocklist(ctx context.Context, client *protocol.Client, fleetKey policy.Key, dir *hostDir, request protocol.Join) error {
-	f, err := withoutExports(dir.files).LoadPart()
-	if err != nil {
-		return errLocal{err}
-	} else if len(f.Config.PKI.Blocklist) == 0 {
-		return nil
-	}
-	request.DryRun = true
-	reply, err := client.Join(ctx, request)
-	if err != nil {
-		return err
-	}
-	p, err := policy.Open(reply.Policy, fleetKey)
-	if err != nil {
-		return errLocal{err}
-	}
-	missing := map[string]bool{}
-	for _, entry := range f.Config.PKI.Blocklist {
-		for _, fingerprint := range pki.FingerprintsIn(entry) {
-			missing[fingerprint] = true
-		}
-	}
-	for _, fingerprint := range slices.Concat(p.Blocklist, reply.Invalid) {
-		delete(missing, fingerprint)
-	}
-	if len(missing) == 0 {
-		return nil
-	}
-	return errLocal{f.Problem("pki.blocklist", "the fleet's other hosts would admit %s on it. Copy the list to blocklist.yml in the authority's directory, "+
-		"and run this again, or pass --own-blocklist if it is meant for this host alone. The fleet lacks %s",
-		units.Count(len(missing), "certificate"), someOf(slices.Sorted(maps.Keys(missing)), maxNamed))}
 }
 
 // persist repeats a request until it is answered, as a machine that has just booted may have no network yet.

@@ -18,6 +18,8 @@ type Own struct {
 	DefaultLocalCIDRAny bool   `json:"default_local_cidr_any,omitempty"`
 	// CAs has, as PEM, those that the policy lacks.
 	CAs string `json:"cas,omitempty"`
+	// OnlyOtherCAs says that the host has no more than those.
+	OnlyOtherCAs bool `json:"only_other_cas,omitempty"`
 	// Inbound and Outbound have only the rules that name one of the fleet's CAs.
 	Inbound  []Rule `json:"inbound,omitempty"`
 	Outbound []Rule `json:"outbound,omitempty"`
@@ -33,9 +35,11 @@ func (s *Signed) OwnOf(cfg *config.Config, cas []cert.Certificate) *Own {
 		}
 		return found
 	}
+	others := s.otherCAs(cas)
 	return &Own{
 		Port: cfg.Listen.Port, NoRelays: !cfg.Relay.UseRelays, NoSharedRules: !cfg.Fleet.SharedRules, DefaultLocalCIDRAny: cfg.Firewall.DefaultLocalCIDRAny,
-		CAs: pki.EncodeCerts(s.otherCAs(cas)...), Inbound: byCA(cfg.Firewall.Inbound), Outbound: byCA(cfg.Firewall.Outbound),
+		CAs: pki.EncodeCerts(others...), OnlyOtherCAs: len(others) > 0 && len(others) == len(cas),
+		Inbound: byCA(cfg.Firewall.Inbound), Outbound: byCA(cfg.Firewall.Outbound),
 	}
 }
 
