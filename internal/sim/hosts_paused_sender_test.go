@@ -161,19 +161,29 @@ func TestStreamBetweenTwoNATsFollowsTheReceiversNewAddress(t *testing.T) {
 
 // The receiver's queries are over by then, and its next periodic report is far off.
 func TestReceiverReportsAnAddressThatChangesLateInAnOutage(t *testing.T) {
+	eachSeed(t, func(s scene) { s.resume(15*second, []*sim.Flow{s.renumberAfter(9 * second)}) })
+}
+
+func TestReceiverReportsInTimeAnAddressThatChangesLaterStill(t *testing.T) {
 	eachSeed(t, func(s scene) {
-		a, b := s.twoNATs()
-		b.Config.Lighthouse.Interval = time.Hour
-		b.Reload()
-		flow := s.AddFlow(a, b, 50*ms, 100)
-		s.run(9 * second)
-		s.Net.Tap = func(d sim.Datagram) bool { return !direct(d, a, b) }
-		s.run(9 * second)
-		b.Move(netip.MustParseAddr("203.0.113.77"))
-		s.Net.Tap = nil
-		s.resume(15*second, []*sim.Flow{flow})
-		knownbug.Sometimes(s, "renumbered-receiver-tells-nobody", stalledOver(9*second+promise, flow))
+		const outage = 20 * second
+		flow := s.renumberAfter(outage)
+		s.run(2 * promise)
+		knownbug.Sometimes(s, "renumbered-receiver-tells-nobody", stalledOver(outage+promise, flow))
 	})
+}
+
+func (s scene) renumberAfter(outage time.Duration) *sim.Flow {
+	a, b := s.twoNATs()
+	b.Config.Lighthouse.Interval = time.Hour
+	b.Reload()
+	flow := s.AddFlow(a, b, 50*ms, 100)
+	s.run(9 * second)
+	s.Net.Tap = func(d sim.Datagram) bool { return !direct(d, a, b) }
+	s.run(outage)
+	b.Move(netip.MustParseAddr("203.0.113.77"))
+	s.Net.Tap = nil
+	return flow
 }
 
 // Each query has the peer listen, or call back. Neither may draw a query in return.

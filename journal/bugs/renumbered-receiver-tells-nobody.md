@@ -29,4 +29,4 @@ Now the doubling gaps go on with updates to the lighthouses, which cost the send
 As the gaps double, the wait can still be as long as the silence before it, up to that interval.
 `TestReceiverReportsAnAddressThatChangesLateInAnOutage` failed on every seed before.
 
-**Still open.** `TestReceiverReportsAnAddressThatChangesLateInAnOutage` shows what is left, as an expected failure.
+**Still open.** `TestReceiverReportsInTimeAnAddressThatChangesLaterStill` shows what is left, as an expected failure.
