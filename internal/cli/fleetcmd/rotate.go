@@ -3,6 +3,7 @@ package fleetcmd
 import (
 	"errors"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,8 @@ const (
 
 type rotateOptions struct {
 	admin.Rotation
-	force bool
+	force    bool
+	advanced bool // this run has itself reached the present stage
 }
 
 func rotateCommand() *cobra.Command {
@@ -71,7 +73,7 @@ func (o *rotateOptions) run(f *fleet, _ []string) (err error) {
 		if err := o.Advance(f.ctx, stage); err != nil {
 			return err
 		}
-		if stage == admin.Renewing {
+		if o.advanced = true; stage == admin.Renewing {
 			f.say("The old CA is retired. The new one expires on %s.", signing.NotAfter().UTC().Format(time.DateOnly))
 			o.nameThoseBehind(f)
 			return nil
@@ -132,15 +134,38 @@ func (o *rotateOptions) complete(f *fleet, stage admin.Stage) error {
 	if err != nil {
 		return err
 	}
-	if otherSites || !tally.Complete() {
-		if !o.force {
-			return errors.New("stopped, and no host is cut off: see to those hosts and run this again, or pass --force to go on without their word")
+	slow, err := o.SlowClocks(f.ctx)
+	if err != nil {
+		return err
+	}
+	tooEarly := stage == admin.Trusting && len(slow) > 0
+	if tooEarly {
+		f.say("Their clocks are slow, so they would refuse the new certificates: %s.", strings.Join(slow, ", "))
+	}
+	if otherSites || tooEarly || !tally.Complete() {
+		if err := o.stop(f, stage); err != nil {
+			return err
 		}
-		o.force = false
 	}
 	if stage == admin.Renewing && tally.Confirmed+len(tally.NotJoined)+len(tally.Unsure) > 0 {
 		f.say("Waiting %v for them to replace their tunnels.", tunnelTime)
 		time.Sleep(tunnelTime)
 	}
+	return nil
+}
+
+// stop fails unless --force passes it. A run that repeats an interrupted one has that flag for the first stop, and not for the second.
+func (o *rotateOptions) stop(f *fleet, stage admin.Stage) error {
+	if stage == admin.Renewing {
+		unseen, err := o.NoteSecondStop(f.ctx)
+		if err != nil {
+			return err
+		}
+		o.force = o.force && (o.advanced || !unseen)
+	}
+	if !o.force {
+		return errors.New("stopped, and no host is cut off: see to those hosts and run this again, or pass --force to go on without their word")
+	}
+	o.force = false
 	return nil
 }

@@ -1,6 +1,7 @@
 package fleetcmd
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/policy"
 	"laneway/internal/pki"
 )
 
@@ -130,4 +132,36 @@ func TestExportSignsNothingThatAnotherCAWrote(t *testing.T) {
 	other.init("--groups", "admin", "planted")
 	write(t, r.file("planted.crt"), read(t, other.file("planted.crt")))
 	r.refuses("not a host's certificate from this fleet's CA", "export", "planted")
+}
+
+func TestAnInterruptedRunIsNotForcedPastAnUnseenStop(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve() // north has not joined
+	r.refuses("stopped", "rotate-ca")
+	view(r, func(a admin.Admin, ctx context.Context) (bool, error) { // as far as a forced run gets
+		return true, admin.Rotation{Admin: a}.Advance(ctx, admin.Trusting)
+	})
+	r.refuses("stopped", "rotate-ca", "--force")
+	wantText(t, r.run("rotate-ca", "--force"), "The old CA is retired")
+}
+
+func TestANewCAStopsForAHostWhoseClockIsSlow(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north := r.lighthouse()
+	slow, report := r.joinByHand("slow")
+	background(t, func(ctx context.Context) {
+		for report.Stored, report.Wait = true, true; ctx.Err() == nil; {
+			report.Time = time.Now().Add(-20 * time.Minute)
+			if update, err := slow.Sync(ctx, report); err == nil && update.Policy != nil {
+				report.Header = update.Policy[:policy.HeaderLen]
+			}
+		}
+	})
+	north.await("beside a slow host", func() bool { return r.row("slow").Online })
+	out, err := r.try("rotate-ca")
+	wantError(t, err, "stopped")
+	if wantText(t, out+r.run("status"), "clocks are slow.*: slow", "^slow: Its clock"); strings.Contains(out, "have a certificate") {
+		t.Error("the others have certificates that it refuses")
+	}
 }

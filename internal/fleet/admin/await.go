@@ -19,7 +19,7 @@ const (
 )
 
 // ErrNoAuthority says why nothing is signed or copied.
-const ErrNoAuthority Delay = "no authority is running: start 'laneway fleet serve'"
+const ErrNoAuthority Delay = "no authority is running, or it cannot write to its database: start 'laneway fleet serve', or see its log"
 
 // running returns at least one authority, or ErrNoAuthority.
 func running(tx *store.Tx) ([]*store.Authority, error) {

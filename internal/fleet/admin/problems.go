@@ -47,8 +47,8 @@ func (c *census) fleetProblems(ca cert.Certificate) []protocol.Problem {
 		found.add("authority", failure, c.answers.Advice(),
 			"The authority signs nothing until a lighthouse has confirmed that its database is the newest.")
 	default:
-		found.add("authority", failure, "start 'laneway fleet serve'",
-			"No authority is running. Tunnels go on, but joins, renewals and changes wait, and no host can report.")
+		found.add("authority", failure, "start 'laneway fleet serve', or see its log",
+			"No authority is running, or it cannot write to its database. Tunnels go on, but joins, renewals and changes wait, and no host can report.")
 	}
 	if left := ca.NotAfter().Sub(c.now); stageOf(c.trust) != Settled {
 		found.add("ca", warning, "laneway fleet rotate-ca", "A change of CA has not been finished.")

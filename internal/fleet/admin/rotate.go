@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
@@ -12,6 +13,7 @@ import (
 	"laneway/internal/fleet/keyring"
 	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
+	"laneway/internal/units"
 )
 
 // leastCALifetime keeps "12m", meant as months, from ending the whole fleet.
@@ -124,4 +126,34 @@ func (r Rotation) AwaitHosts(ctx context.Context, limit time.Duration) (Tally, e
 	}
 	signing := trust.In(store.CASigning).Fingerprint
 	return r.awaitHosts(ctx, limit, func(report *store.Report) bool { return report.Serial >= serial && report.Issuer == signing })
+}
+
+// NoteSecondStop records that the operator is shown the stop before the old CA is retired, and reports whether that is the first time.
+func (r Rotation) NoteSecondStop(ctx context.Context) (first bool, err error) {
+	err = r.Store.Update(ctx, func(tx *store.Tx) error {
+		trust, trustErr := tx.Trust()
+		shown, err := tx.StoppedFor()
+		if err := cmp.Or(trustErr, err); err != nil {
+			return err
+		}
+		signing := trust.In(store.CASigning).Fingerprint
+		first = shown != signing
+		return tx.SetStoppedFor(signing)
+	})
+	return first, err
+}
+
+// SlowClocks names the online hosts that would refuse the certificates of a new CA, as not yet valid.
+func (r Rotation) SlowClocks(ctx context.Context) ([]string, error) {
+	return store.Read(ctx, r.Store, func(tx *store.Tx) (names []string, _ error) {
+		hosts, hostsErr := tx.HostsInUse()
+		reports, err := tx.Reports(time.Now())
+		for _, h := range hosts {
+			if report := reports[h.ID]; report != nil && report.Online && report.SlowClock {
+				names = append(names, h.Current.Name)
+			}
+		}
+		slices.SortFunc(names, units.CompareNames)
+		return names, cmp.Or(hostsErr, err)
+	})
 }

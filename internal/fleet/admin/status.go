@@ -154,5 +154,8 @@ func (c *census) describe(h *store.Host) HostStatus {
 	if s.Online {
 		s.Problems = append(s.Problems, r.Problems...)
 	}
+	if s.Online && r.SlowClock {
+		(*problems)(&s.Problems).add("clock", failure, "set it, and run an NTP client", "Its clock is slow, so it refuses certificates that have just been signed.")
+	}
 	return s
 }

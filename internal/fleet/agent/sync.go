@@ -113,7 +113,7 @@ func (s *session) request(ctx context.Context, wait bool) (*policy.Signed, *prot
 }
 
 func (s *State) report(version string) protocol.Sync {
-	return protocol.Sync{Certificate: s.certificate(), Header: s.Policy.Append(nil), Version: version}
+	return protocol.Sync{Certificate: s.certificate(), Header: s.Policy.Append(nil), Version: version, Time: time.Now().UTC()}
 }
 
 func (s *session) listProblems(ctx context.Context) {

@@ -20,8 +20,9 @@ import (
 
 const (
 	// stagger is the head start of each address over the next, as in RFC 8305.
-	stagger  = 250 * time.Millisecond
-	dialTime = 10 * time.Second
+	stagger = 250 * time.Millisecond
+	// dialTime outlasts two nameservers that are down.
+	dialTime = 14 * time.Second
 
 	// A network with many paths may hash a connection onto a dead one. Only a new connection, from another port, gets off it.
 	connectTime = 2500 * time.Millisecond
@@ -36,6 +37,8 @@ type Dialer struct {
 	Key       policy.Key
 	Addresses func() []config.HostPort
 	Mark      uint32 // listen.so_mark, which keeps the underlay's traffic out of the overlay's routes
+
+	resolver *net.Resolver // nil but in tests
 }
 
 // dial races the addresses in a random order, which spreads hosts over the authorities.
@@ -95,8 +98,7 @@ func (d *Dialer) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 }
 
 func (d *Dialer) connect(ctx context.Context, address config.HostPort) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: connectTime, Control: d.setOptions, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: silenceTime / 2, Interval: time.Second}}
-	conn, err := dialer.DialContext(ctx, "tcp", address.String())
+	conn, err := d.connectTCP(ctx, address)
 	if err == nil {
 		// The pinned key takes the place of names, dates and chains.
 		secured := tls.Client(conn, &tls.Config{MinVersion: tls.VersionTLS13, ServerName: address.Host, InsecureSkipVerify: true, VerifyConnection: d.verify})
@@ -109,6 +111,18 @@ func (d *Dialer) connect(ctx context.Context, address config.HostPort) (net.Conn
 		err = failure.Err
 	}
 	return nil, fmt.Errorf("TCP %s: %w", address, err)
+}
+
+// connectTCP keeps the lookup out of connectTime, as one nameserver that is down costs more than that.
+func (d *Dialer) connectTCP(ctx context.Context, address config.HostPort) (conn net.Conn, err error) {
+	dialer := net.Dialer{Timeout: connectTime, Control: d.setOptions, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: silenceTime / 2, Interval: time.Second}}
+	found, err := d.resolver.LookupHost(ctx, address.Host)
+	for _, address.Host = range found {
+		if conn, err = dialer.DialContext(ctx, "tcp", address.String()); err == nil {
+			break
+		}
+	}
+	return conn, err
 }
 
 func (d *Dialer) verify(s tls.ConnectionState) error {

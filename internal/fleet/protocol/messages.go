@@ -62,6 +62,8 @@ type Sync struct {
 	Ledger *int64 `json:"ledger,omitempty"`
 	// LedgerEmpty says that it has no Record at all, and so is no proof that the database has lost nothing.
 	LedgerEmpty bool `json:"ledger_empty,omitempty"`
+	// Time is the host's time of day.
+	Time time.Time `json:"time,omitzero"`
 	// Wait lets the authority hold the request for up to PollTime.
 	Wait bool `json:"wait,omitempty"`
 }

@@ -47,7 +47,7 @@ type Progress struct {
 
 // Running reports whether the authority has lately been at work.
 func (a *Authority) Running(now time.Time) bool {
-	return a.Phase != Stopped && now.Sub(a.Seen) < authoritySilence
+	return a.Phase != Stopped && now.Sub(a.Seen).Abs() < authoritySilence
 }
 
 // Authorities returns all that have run.
@@ -95,14 +95,16 @@ func (tx *Tx) DropAuthority(id string) error {
 type Report struct {
 	Host string `json:"host"`
 	// Online holds only while that Authority runs.
-	Online      bool               `json:"online"`
-	Authority   string             `json:"authority"`
-	Seen        time.Time          `json:"seen"`
-	From        string             `json:"from"` // the far end of its connection
-	Version     string             `json:"version"`
-	Serial      uint64             `json:"serial"`
-	Stored      bool               `json:"stored"` // as in protocol.Sync
-	Issuer      string             `json:"issuer"` // of the certificate in use
+	Online    bool      `json:"online"`
+	Authority string    `json:"authority"`
+	Seen      time.Time `json:"seen"`
+	From      string    `json:"from"` // the far end of its connection
+	Version   string    `json:"version"`
+	Serial    uint64    `json:"serial"`
+	Stored    bool      `json:"stored"` // as in protocol.Sync
+	Issuer    string    `json:"issuer"` // of the certificate in use
+	// SlowClock says that by the host's clock, a certificate that is signed now has not begun.
+	SlowClock   bool               `json:"slow_clock,omitempty"`
 	Fingerprint string             `json:"fingerprint"`
 	Expires     time.Time          `json:"expires"`
 	Problems    []protocol.Problem `json:"problems,omitempty"`
@@ -137,6 +139,7 @@ func (tx *Tx) reports(now time.Time, query string, args ...any) (map[string]*Rep
 }
 
 // PutReport stores a report, unless the host has been dropped or another authority has heard from it since.
+// One that is dated in the future comes from a clock that has been set back, and gives way.
 func (tx *Tx) PutReport(r *Report) error {
 	body, err := json.Marshal(r)
 	if err != nil {
@@ -148,6 +151,6 @@ func (tx *Tx) PutReport(r *Report) error {
 	}
 	return tx.exec(`INSERT INTO reports SELECT id, $2, $3 FROM hosts WHERE id = $1
 		ON CONFLICT (host) DO UPDATE SET seen_nanos = excluded.seen_nanos, body = excluded.body
-		WHERE reports.seen_nanos <= excluded.seen_nanos OR reports.body LIKE $4`, // its own earlier one, as no two readings of the skew agree
-		r.Host, r.Seen.Add(skew).UnixNano(), string(body), `%"authority":"`+r.Authority+`"%`)
+		WHERE reports.seen_nanos <= excluded.seen_nanos OR reports.seen_nanos > $4 OR reports.body LIKE $5`,
+		r.Host, r.Seen.Add(skew).UnixNano(), string(body), time.Now().Add(skew).UnixNano(), `%"authority":"`+r.Authority+`"%`)
 }

@@ -20,6 +20,7 @@ const (
 	blocklistID = "blocklist"
 	importedID  = "imported"
 	restoredID  = "restored"
+	stoppedID   = "stopped"
 	lapsesID    = "lapses"
 	movedID     = "moved"
 )
@@ -166,3 +167,9 @@ func (tx *Tx) SetRestored(restored bool) error {
 	}
 	return putSetting(tx, restoredID, restored)
 }
+
+// StoppedFor returns the last new CA for which "rotate-ca" has shown its second stop.
+func (tx *Tx) StoppedFor() (string, error) { return settingOrZero[string](tx, stoppedID) }
+
+// SetStoppedFor changes that.
+func (tx *Tx) SetStoppedFor(fingerprint string) error { return putSetting(tx, stoppedID, fingerprint) }

@@ -192,3 +192,17 @@ func TestNoMergeTakesACABack(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAFastClockWroteGivesWay(t *testing.T) {
+	t.Parallel()
+	s, ahead := openForTest(t, filepath.Join(t.TempDir(), "fleet.db")), time.Now().Add(time.Hour)
+	err := s.Update(t.Context(), func(tx *Tx) error {
+		return errors.Join(tx.exec(`INSERT INTO hosts VALUES ('a', 1, 0, '{}')`), tx.PutAuthority(Authority{ID: "killed", Seen: ahead}),
+			tx.PutReport(&Report{Host: "a", Authority: "killed", Seen: ahead, Serial: 1}),
+			tx.PutReport(&Report{Host: "a", Authority: "next", Seen: time.Now(), Serial: 2}))
+	})
+	reports := must(Read(t.Context(), must(s, err), func(tx *Tx) (map[string]*Report, error) { return tx.Reports(time.Now()) }))
+	if running := must(Read(t.Context(), s, (*Tx).Authorities))[0].Running(time.Now()); running || reports["a"].Serial != 2 {
+		t.Errorf("the authority counts as running: %t, and the report is %+v", running, reports["a"])
+	}
+}
