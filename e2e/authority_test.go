@@ -157,10 +157,10 @@ func keepsLanesWithAJoinedHost(t *testing.T, commit, refusal string) {
 	check(t, err)
 	f := newManagedFleet(t, lab.Options{}, "--allow", "any")
 	old := f.lighthouse
+	a := f.addMachine(lab.HostOptions{Name: "a"}).join(f.token()) // first, as a join needs a ledger, and da8302b keeps none
 	old.daemon.Kill()
 	old.daemon = f.spawn(old.Host, released, "-config", old.dir)
-	a := f.add("a")
-	a.reach(old)
+	a.start().reach(old)
 	defer startLoad(t, a.v4(), old.v4(), modestTCP, modestUDP).finish()
 	_, err = a.api().Ping(t.Context(), "stranger")
 	wantOutput(t, fmt.Sprint(err), refusal)
