@@ -89,6 +89,10 @@ func (in *Inbound) decapsulated(d *datagram, b []byte, bare bool, now mono.Time)
 		d.rx.lane.tunnel.dropData(DropLostHead, 1, now)
 		return
 	}
+	if t := d.rx.lane.tunnel; place == order.Stray && (in.late || t.Ranked() && !t.top()) { // so its flow may have gone on
+		in.dropLate(t, 1, now)
+		return
+	}
 	in.regret = in.regret || in.late && info.FirstFragment // as the rest may have been dropped for want of it
 	r := in.runOf(&flow)
 	if r != nil && r != in.latest && r.continues(d) && r.Extend(b, bare) {

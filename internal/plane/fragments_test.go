@@ -167,3 +167,25 @@ func TestAPathThatSwapsFragmentsLosesOnlyItsFirstDatagram(t *testing.T) {
 		}
 	}
 }
+
+func TestANebulasLateFragmentIsDroppedThoughItsFirstIsUnknown(t *testing.T) {
+	for name, replaced := range map[string]bool{"on its tunnel": false, "on a replaced tunnel": true} {
+		w, p := newPair(t, false)
+		s := newStream(p.a, p.b)
+		s.five()
+		for _, b := range packettest.Fragments(s.packet(2000), 1, 1200) {
+			p.a.read(offloadtest.Plain(b))
+		}
+		straggler := w.take()[1]
+		if replaced {
+			w.connect(p.a, p.b, false, 0)
+		}
+		s.five()
+		w.pass(20 * ms)
+		s.expectLost(1)
+		w.arrive(straggler)
+		if w.pass(2 * time.Second); len(p.b.packets()) > 0 {
+			t.Errorf("%s, it was delivered behind later packets", name)
+		}
+	}
+}
