@@ -70,6 +70,9 @@ type Attempt struct {
 	marked  bool
 }
 
+// Credential returns the certificate that message 1 offers.
+func (a *Attempt) Credential() *pki.Credential { return a.local }
+
 func (h *Host) newOpening() opening {
 	return opening{
 		keys:   keyring{curve: h.curve, static: h.static},

@@ -243,9 +243,10 @@ func (h *Successor) Resume(now mono.Time) {
 	}
 	h.nebulaPaths.ResumeTests(watched, now)
 	h.dialer.Resume(now)
-	// Nebula may have answered a renewal that cannot go on, as our certificate has changed again. It then sends on a tunnel whose keys we lack.
+	// The checks begin afresh, so a run of upgrades would put a renewal off for good.
+	// And Nebula may have answered a renewal that cannot go on, as our certificate has changed again. It then sends on a tunnel whose keys we lack.
 	for _, t := range h.tunnels {
-		if t.Primary() && t.Quirks().SendsBeforeConfirm && !h.dialer.Has(t.Peer.Addr) && h.liveness.superseded(t.Tunnel) {
+		if t.Primary() && !h.dialer.Has(t.Peer.Addr) && h.liveness.superseded(t.Tunnel) {
 			h.liveness.renew(t.Tunnel, now)
 		}
 	}

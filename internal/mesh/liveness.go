@@ -57,6 +57,8 @@ type livenessState struct {
 	checked mono.Time
 	// overdue is armed while a relay request awaits any sign of life.
 	overdue *timer.Timer
+	// checkAt is when check is due.
+	checkAt mono.Time
 	// polls counts those sent since Activity.Heard was polledAfter.
 	polls       int
 	polledAfter mono.Time
@@ -77,6 +79,11 @@ type livenessState struct {
 }
 
 func livenessOf(t *hostmap.Tunnel) *livenessState { return hostmap.StateOf[livenessState](t) }
+
+func (p *livenessState) setCheck(at mono.Time) {
+	p.checkAt = at
+	p.check.Set(at)
+}
 
 func health(t *hostmap.Tunnel) hostmap.Health {
 	p := livenessOf(t)
@@ -127,7 +134,7 @@ func (l *liveness) release(t *hostmap.Tunnel) {
 }
 
 func (l *liveness) schedule(t *hostmap.Tunnel, now mono.Time) {
-	livenessOf(t).check.Set(hostmap.OnGrid(now.Add(l.Self.Config.Timers.ConnectionAlive)))
+	livenessOf(t).setCheck(hostmap.OnGrid(now.Add(l.Self.Config.Timers.ConnectionAlive)))
 }
 
 // check is Nebula's periodic look at a tunnel. An idle one costs no sealed packet, but for a rare poll.
@@ -164,9 +171,19 @@ func (l *liveness) check(t *hostmap.Tunnel, now mono.Time) {
 }
 
 // superseded reports whether t was made with a certificate that this host no longer holds.
-func (l *liveness) superseded(t *hostmap.Tunnel) bool {
-	current := l.Self.Identity.Credential(t.Own.Cert.Version())
-	return current == nil || current.Fingerprint != t.Own.Fingerprint
+func (l *liveness) superseded(t *hostmap.Tunnel) bool { return !l.Self.Identity.Holds(t.Own) }
+
+// renewWithin is how soon a new certificate is offered, however rare the checks are. A fleet's change of CA relies on it.
+const renewWithin = 5 * time.Second
+
+// reload judges a tunnel by a new identity.
+func (l *liveness) reload(t *hostmap.Tunnel, now mono.Time) {
+	if l.trusted(t, now) && t.Primary() && l.superseded(t) {
+		p := livenessOf(t)
+		if due := hostmap.OnGrid(now.Add(renewWithin)); due < p.checkAt {
+			p.setCheck(due)
+		}
+	}
 }
 
 // trusted closes a tunnel whose peer's certificate no longer passes.
@@ -240,9 +257,6 @@ func (l *liveness) renew(t *hostmap.Tunnel, now mono.Time) {
 		held += c.Fingerprint
 	}
 	if p.offered != held { // the peer may have refused only the last certificate
-		if p.renewals > 0 && l.dialer.Sending(t.Peer.Addr) { // which is still being offered
-			return
-		}
 		p.offered, p.renewals = held, 0
 	}
 	version := t.Own.Cert.Version()

@@ -210,9 +210,10 @@ func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error
 	m.dialer.KeepRelays(now)
 	for _, t := range m.table.All() {
 		if t.Stage() != hostmap.Gone {
-			m.liveness.trusted(t, now)
+			m.liveness.reload(t, now)
 		}
 	}
+	m.dialer.Recertify(now)
 	return nil
 }
 

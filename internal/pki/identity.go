@@ -138,6 +138,12 @@ func (id *Identity) Credential(v cert.Version) *Credential {
 	return nil
 }
 
+// Holds reports whether a certificate of this or an earlier Identity is still this host's.
+func (id *Identity) Holds(c *Credential) bool {
+	held := id.Credential(c.Cert.Version())
+	return held != nil && held.Fingerprint == c.Fingerprint
+}
+
 // Credentials returns this host's one or two certificates, lowest version first.
 func (id *Identity) Credentials() []*Credential { return id.creds }
 

@@ -197,6 +197,6 @@ func TestOneWayOutageAtANebulasRenewalEndsNoWay(t *testing.T) {
 
 func TestCorrectedCertificateDoesNotWaitForALongCall(t *testing.T) {
 	eachPair(t, func(s scene, a, b *sim.Host) {
-		knownbug.Always(s, "corrected-certificate-waits-for-a-long-call", s.renewDuringAFailingCall(a, b, 30))
+		s.check(s.renewDuringAFailingCall(a, b, 30))
 	})
 }

@@ -21,7 +21,7 @@ The same tester saw 2 datagrams dropped as `late` when a renewal lands on a path
 **A regression,** found by the `wrelays3` tester, a model (`wrelays3-corrected-certificate-waits`). The longer gaps outlasted the certificate that had failed, so a corrected one could take minutes to reach idle peers.
 The count of attempts now begins again with each certificate: `TestAnotherCertificateDoesNotWaitOutTheLastOnesFailures`.
 That missed a certificate that came during a failing call, as the `clients4` tester, a model, showed (`clients4-corrected-certificate-joins-refused-call`). Its first attempt only joined that call, so it took 20 s.
-It now waits for that call to end, and takes 9 s: `TestCertificateThatComesDuringAFailingCallIsOfferedNext`.
+It was made to wait for that call to end, and now [has a call of its own](corrected-certificate-waits-for-a-long-call.md): `TestCertificateThatComesDuringAFailingCallIsOfferedNext`.
 
 **Still open.** Nebula sends on a tunnel as soon as it has answered, and its keys cannot be had without that answer. So while only its replies are dropped, no attempt can be free of loss.
 A Nebula that is paused for longer than an attempt lasts can answer it too late, and lose a round trip: 5 datagrams after a pause of 52 s, where it was 70. So can any idle peer after an outage of over 15 minutes.

@@ -66,6 +66,8 @@ type Dial struct {
 	// lingerBegan is when it was found to be needed no longer.
 	lingerBegan mono.Time
 	waiters     []Waiter
+	// replaced offered an earlier certificate, and may still linger. It is usually nil.
+	replaced *Dial
 	// timer makes the next try, and wait ends AwaitingBacklog or Booked.
 	timer, wait *timer.Timer
 	// byRelay says that the peer was on a relay when the dial began, or that the last dial tried one.

@@ -7,6 +7,7 @@
 //	rendezvous.go  what it says to the peer through a lighthouse
 //	reply.go       message 2
 //	linger.go      a dial that is needed no longer
+//	recertify.go   one whose certificate has been replaced
 //	relocate.go    the search for a peer that has stopped answering
 //	last_ways.go   where such a peer was, once its tunnel has ended
 //	own_relays.go  the tunnels to the relays at which peers seek this host
@@ -209,6 +210,10 @@ func (d *Dialer) expect(dl *Dial, attempt *handshake.Attempt, host *handshake.Ho
 func (d *Dialer) try(dl *Dial, now mono.Time) {
 	if !dl.wanted() {
 		d.retransmitLingering(dl, now)
+		return
+	}
+	if d.outdated(dl) { // it was being made during the reload
+		d.replace(dl, now)
 		return
 	}
 	interval := d.Self.Config.Handshakes.TryInterval
@@ -468,8 +473,11 @@ func (d *Dialer) end(dl *Dial) {
 		d.silent--
 	}
 	d.dropAttempt(dl)
-	delete(d.byAddr, dl.addr)
-	d.discovery.Unbar(dl.addr)
+	d.endReplaced(dl)
+	if d.byAddr[dl.addr] == dl {
+		delete(d.byAddr, dl.addr)
+		d.discovery.Unbar(dl.addr)
+	}
 }
 
 func (d *Dialer) dropAttempt(dl *Dial) {
