@@ -23,3 +23,23 @@ func TestAFastClockUndoesNoDemotion(t *testing.T) {
 		t.Errorf("it is sent a certificate that begins at %v", c.NotBefore())
 	}
 }
+
+func TestAFastClockUndoesNoRevocationAndForgetsNoHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, stolen := r.lighthouse(), r.add("stolen", "--ephemeral")
+	r.add("spot", "--ephemeral")
+	r.run("revoke", "stolen")
+	r.stop()
+	r.ahead.Store(int64(13 * time.Hour))
+	r.serve()
+	for _, lasted := range []time.Duration{0, time.Hour} {
+		if r.ahead.Add(int64(lasted)); !r.policy().Blocks(stolen.cert()) {
+			t.Errorf("after %v the revoked host is off the blocklist", lasted)
+		}
+	}
+	r.ahead.Store(0)
+	if north.admits(stolen.cert()) || !r.row("spot").Joined {
+		t.Errorf("the revoked host is admitted, or the other is %+v", r.row("spot"))
+	}
+}

@@ -38,6 +38,7 @@ type presence struct {
 type visitor struct {
 	report    store.Report // but for Seen
 	seen      time.Time
+	clock     hostClock
 	open      int       // requests
 	goneAfter time.Time // once none is open
 	limit     *rate.Limiter

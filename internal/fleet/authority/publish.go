@@ -32,7 +32,7 @@ func (a *authority) dropExpired(tx *store.Tx, s standing) error {
 	if a.Now().Sub(a.servingSince) < dropGrace {
 		return nil
 	}
-	freed, err := tx.DropExpired(a.Now())
+	freed, err := tx.DropExpired(a.presence.atMost(a.Now()))
 	if freed > 0 {
 		a.leaseFrom.Store(nil)
 	}
@@ -46,14 +46,18 @@ func (a *authority) publish(tx *store.Tx, last *edition, authorities []config.Ho
 	if err != nil {
 		return nil, err
 	}
-	wanted, err := a.compose(tx, trust, authorities)
-	if err != nil {
-		return nil, err
-	}
 	if last == nil {
 		last = &edition{}
 	}
-	signed, err := a.sign(tx, wanted, last.Signed)
+	inForce, err := tx.Policy(a.Keys.Public(), last.Signed)
+	if err != nil {
+		return nil, err
+	}
+	wanted, err := compose(tx, trust, authorities, a.lapseTime(inForce))
+	if err != nil {
+		return nil, err
+	}
+	signed, err := a.sign(tx, wanted, inForce)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +69,7 @@ func (a *authority) publish(tx *store.Tx, last *edition, authorities []config.Ho
 	return &edition{signed, ca, signing.Fingerprint}, err
 }
 
-func (a *authority) compose(tx *store.Tx, trust *store.Trust, authorities []config.HostPort) (policy.Policy, error) {
+func compose(tx *store.Tx, trust *store.Trust, authorities []config.HostPort, now time.Time) (policy.Policy, error) {
 	p := policy.Policy{Authorities: authorities, Dropped: trust.Dropped}
 	for _, ca := range trust.CAs {
 		if ca.State != store.CARetired {
@@ -83,14 +87,13 @@ func (a *authority) compose(tx *store.Tx, trust *store.Trust, authorities []conf
 	if p.Expelled, p.Successors, err = tx.Expulsions(trust); err != nil {
 		return p, err
 	}
-	p.Blocklist, err = tx.PolicyBlocklist(a.Now())
+	p.Blocklist, err = tx.PolicyBlocklist(now)
 	return p, err
 }
 
-func (a *authority) sign(tx *store.Tx, wanted policy.Policy, last *policy.Signed) (*policy.Signed, error) {
-	inForce, err := tx.Policy(a.Keys.Public(), last)
-	if err != nil || inForce != nil && inForce.Says(wanted) {
-		return inForce, err
+func (a *authority) sign(tx *store.Tx, wanted policy.Policy, inForce *policy.Signed) (*policy.Signed, error) {
+	if inForce != nil && inForce.Says(wanted) {
+		return inForce, nil
 	}
 	revocations, err := tx.Revocations(wanted.Blocklist)
 	if err != nil {

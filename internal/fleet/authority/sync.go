@@ -96,6 +96,7 @@ func (a *authority) syncInRound(ctx context.Context, r *syncRequest) (*protocol.
 		Issuer: r.certs[0].Issuer(), Fingerprint: pki.Fingerprint(r.certs[len(r.certs)-1]), Expires: r.certs[0].NotAfter().UTC(),
 		SlowClock: !r.Time.IsZero() && time.Since(r.Time) > pki.ClockSlack,
 	})
+	r.visit.noteTime(r.Time)
 	return a.awaitNews(ctx, r, s.round)
 }
 
