@@ -132,9 +132,15 @@ func (d *Dialer) verify(s tls.ConnectionState) error {
 	return nil
 }
 
+// segmentSize gets both directions through a path that silently drops long packets. Linux's own search for the MTU starts there, but is off by default.
+const segmentSize = 1024
+
 func (d *Dialer) setOptions(_, _ string, c syscall.RawConn) (err error) {
 	closed := c.Control(func(fd uintptr) {
 		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTime.Milliseconds()))
+		if err == nil {
+			err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, segmentSize)
+		}
 		if err == nil && d.Mark != 0 { // which takes a privilege
 			err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, int(d.Mark))
 		}
