@@ -25,3 +25,4 @@ that has one of those keys, or that had begun by then with such a name or addres
 Revocations that 0.2.0 made, or that only a host's policy has brought back, need `fleet revoke` once more.
 
 **Tests.** `TestARevokedHostDoesNotReturnWithAKeyThatIsOffRecord`, `TestRevocationCoversCertificatesThatAreNotOnRecord`.
+`TestNebulaRefusesARevokedHostsCertificateThatIsNotOnRecord` expects the failure that is left.

@@ -1,10 +1,13 @@
 package certcmd
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
+
+	"laneway/internal/knownbug"
 )
 
 func TestInitInARestoredDirectoryGivesNoAddressTwice(t *testing.T) {
@@ -29,4 +32,23 @@ func TestInitInARestoredDirectoryGivesNoAddressTwice(t *testing.T) {
 		sh("rm farm/" + stampFile)
 		run.must(t, add+"after")
 	}
+}
+
+func TestInitWithNoFleetGivesNoAddressTwiceInASnapshot(t *testing.T) {
+	t.Chdir(t.TempDir())
+	run := ours(plainInit)
+	run.must(t, "--dir farm --lighthouse 192.0.2.1 north")
+	// A disk's snapshot keeps a stamp that passes, which to init is the same as none.
+	if err := errors.Join(os.CopyFS("snapshot", os.DirFS("farm")), os.Remove("snapshot/"+stampFile)); err != nil {
+		t.Fatal(err)
+	}
+	const second = ".yml: 10.42.0.2"
+	if out := run.must(t, "--dir farm --lighthouse 192.0.2.1 since"); !strings.Contains(out, second) {
+		t.Fatal(out)
+	}
+	var twice error
+	if out, _ := run("--dir snapshot --lighthouse 192.0.2.1 after"); strings.Contains(out, second) {
+		twice = errors.New("10.42.0.2 is given twice")
+	}
+	knownbug.Always(t, "restored-directory-readmits", twice)
 }

@@ -13,6 +13,7 @@ import (
 	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
+	"laneway/internal/knownbug"
 	"laneway/internal/pki"
 )
 
@@ -361,4 +362,22 @@ func TestHostsInSubfoldersAreOnRecord(t *testing.T) {
 	if hosts := r.status().Hosts; len(hosts) != 2 || hosts[0].Name != "desk" {
 		t.Errorf("the hosts are %+v", hosts)
 	}
+}
+
+// Nebula judges a peer by its own cert package, with the CAs and the blocklist that it is given.
+func TestNebulaRefusesARevokedHostsCertificateThatIsNotOnRecord(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	a := r.applicant(r.token())
+	a.mustAdopt(t, r.signOffRecord(a, asDesk()...))
+	unrecorded := certIn(t, r.signOffRecord(a, asDesk("--duration", "1h")...))
+	r.run("revoke", "desk")
+	p := r.policy()
+	pool, err := pki.NewPool(p.Trusted, p.Blocklist, time.Now())
+	check(t, err)
+	var admitted error
+	if _, err := pool.VerifyCertificate(time.Now(), unrecorded); err == nil {
+		admitted = errors.New("the revoked host is admitted")
+	}
+	knownbug.Always(t, "revoked-host-returns-off-record", admitted)
 }
