@@ -1,6 +1,7 @@
 package fleetcmd
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -27,7 +28,9 @@ func TestAFastClockUndoesNoDemotion(t *testing.T) {
 func TestAFastClockUndoesNoRevocationAndForgetsNoHost(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).serve()
-	north, stolen := r.lighthouse(), r.add("stolen", "--ephemeral")
+	right := *r
+	right.ahead = new(atomic.Int64)
+	north, stolen := right.lighthouse(), r.add("stolen", "--ephemeral")
 	r.add("spot", "--ephemeral")
 	r.run("revoke", "stolen")
 	r.stop()

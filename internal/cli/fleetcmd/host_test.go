@@ -105,7 +105,7 @@ func (h *host) load() error {
 
 // launch runs the agent, and start also waits until the authority has heard from it.
 func (h *host) launch() {
-	h.stop = background(h.rig.t, agent.New(agent.Options{Daemon: h, Gate: new(agent.Gate), Dir: statedir.Dir(h.file("state")), Version: "test", Log: h.rig.log}).Run)
+	h.stop = background(h.rig.t, agent.New(agent.Options{Daemon: h, Gate: new(agent.Gate), Dir: statedir.Dir(h.file("state")), Version: "test", Log: h.rig.log, Now: h.rig.now}).Run)
 }
 
 func (h *host) start() *host {

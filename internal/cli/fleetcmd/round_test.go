@@ -178,9 +178,10 @@ func TestEntriesThatAHostHandsBackStillLapse(t *testing.T) {
 	if r.awaitSigning(); !slices.Equal(r.policy().Blocklist, entries[1:]) {
 		t.Errorf("of %q, the blocklist has %q", entries, r.policy().Blocklist)
 	}
-	if r.ahead.Store(int64(4 * time.Hour)); len(r.policy().Blocklist) > 0 {
-		t.Errorf("the blocklist keeps %q", r.policy().Blocklist)
-	}
+	laptop.stop()
+	r.ahead.Store(int64(4 * time.Hour))
+	laptop.launch() // until it reports the new time, the leap looks like a fault of the authority's clock
+	laptop.await("given an empty blocklist", func() bool { return len(laptop.current.Load().state.Policy.Blocklist) == 0 && len(r.policy().Blocklist) == 0 })
 }
 
 func TestAnEphemeralHostOutlastsAnOutageOfTheAuthority(t *testing.T) {

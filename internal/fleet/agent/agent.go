@@ -40,6 +40,8 @@ type Daemon interface {
 
 // Options says what to run.
 type Options struct {
+	// Now is the time of day that the host reports. It is time.Now if nil.
+	Now    func() time.Time
 	Daemon Daemon
 	// Gate says what the host knows so far. The agent opens and closes it from then on.
 	Gate    *Gate
@@ -77,6 +79,9 @@ type Agent struct {
 
 // New returns an agent that is yet to run.
 func New(o Options) *Agent {
+	if o.Now == nil {
+		o.Now = time.Now
+	}
 	freshness := o.Gate.Freshness()
 	return &Agent{
 		Options: o, inbox: make(chan gossip.Message, maxQueued), pinged: make(chan netip.Addr, maxPinged),

@@ -98,6 +98,7 @@ func (s *session) request(ctx context.Context, wait bool) (*policy.Signed, *prot
 	written := s.awaitWrite(ctx)
 	state, _, id := s.Daemon.InForce()
 	r := state.report(s.Version)
+	r.Time = s.Now().UTC()
 	if written != nil && written.state == state { // or else the next report follows soon
 		r.Stored, r.Wait = written.err == nil, wait && s.confirmed
 	}
@@ -113,7 +114,7 @@ func (s *session) request(ctx context.Context, wait bool) (*policy.Signed, *prot
 }
 
 func (s *State) report(version string) protocol.Sync {
-	return protocol.Sync{Certificate: s.certificate(), Header: s.Policy.Append(nil), Version: version, Time: time.Now().UTC()}
+	return protocol.Sync{Certificate: s.certificate(), Header: s.Policy.Append(nil), Version: version}
 }
 
 func (s *session) listProblems(ctx context.Context) {
