@@ -40,6 +40,8 @@ const (
 	suspectGap = 10 * time.Millisecond
 	// maxStandIns bounds how often in a row data that comes back takes the place of a test.
 	maxStandIns = 20
+	// It does so only within standInTime of a test, unless the peer is strained, as a stream of the peer's own may keep step with ours.
+	standInTime = 1500 * time.Millisecond
 	// The peer may be silent for two probe timeouts, within these bounds, before other paths are probed.
 	minSilence = 180 * time.Millisecond
 	maxSilence = 800 * time.Millisecond

@@ -29,6 +29,7 @@ type failover struct {
 	narrow path.Backoff
 	// strayed says that a search has given up, and that its tests may have left the peer at another port.
 	strayed bool
+	opening opening
 }
 
 // IsAlias reports whether the peer answers the path in use from another address, which is the one given.
@@ -55,6 +56,7 @@ func (w *Monitor) manage(v View, now mono.Time) mono.Time {
 		w.failover.wide = nil
 		w.do(w.prober.testElsewhere(p, now))
 	}
+	w.tryOpening(now)
 	actions, next := w.manager.Step(w.view(v, now), now)
 	for _, a := range actions {
 		switch a.Kind {
@@ -85,7 +87,7 @@ func (w *Monitor) manage(v View, now mono.Time) mono.Time {
 		case path.Recovered, path.Dead, path.Slow, path.Answering:
 		}
 	}
-	return min(next, w.recall(now))
+	return min(next, w.recall(now), w.failover.opening.due())
 }
 
 // recall draws a peer that has strayed to the path in use, once it would roam back. It awaits no reply, or the search would begin again.
@@ -105,7 +107,7 @@ func (w *Monitor) view(v View, now mono.Time) path.View {
 	rtt := &w.current.RTT
 	breadth, patience := path.Wide, rtt.PTO()
 	// Silence on every path is more likely an overload, of this host or the peer. Little data is not worth adding to that.
-	if w.light() && !v.DeadPaths || v.Crowded {
+	if w.light() && !v.DeadPaths && now.Sub(w.unloaded) > memory || v.Crowded {
 		breadth, patience = path.Sparing, w.timeout()
 	} else if w.light() && v.ManySilent {
 		breadth = path.Steady
@@ -198,6 +200,9 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 		if p := s.prober.path(route, s.current); p != s.current && p.State(now) != path.Failed && !slices.Contains(paths, p) {
 			paths = append(paths, p)
 		}
+	}
+	if route, ok := f.opening.next(own, now); ok {
+		take(route)
 	}
 	for tries := len(pairs) * s.Ports; tries > 0 && len(paths) < n+len(pairs)-1; tries-- {
 		if f.turn >= len(pairs) {

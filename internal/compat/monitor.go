@@ -107,6 +107,8 @@ type Monitor struct {
 	lastCopy time.Duration
 	// excused says that lost tests are now no evidence against the path.
 	excused bool
+	// unloaded is when the peer was last known not to be overloaded, or 0.
+	unloaded mono.Time
 
 	manager  path.Manager
 	prober   prober
@@ -217,6 +219,9 @@ func (w *Monitor) Proven() mono.Time { return w.proven }
 
 // Need asks for a test of the path, though no data has used it.
 func (w *Monitor) Need() { w.tests.needed = true }
+
+// NotOverloaded says that the peer has just answered on another path, or that few others miss it. Its silence then earns a wide search.
+func (w *Monitor) NotOverloaded(now mono.Time) { w.unloaded, w.manager.Busy = now, 0 }
 
 // Resume says that the tunnel's datagrams have been held back, so that the silence of late was our own.
 func (w *Monitor) Resume() {

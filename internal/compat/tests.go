@@ -170,7 +170,7 @@ func (w *Monitor) due(v View, now mono.Time) mono.Time {
 	// Data that stops may have been stopped by the path.
 	case fresh >= busyDatagrams || now.Sub(t.busy) < lightInterval*3/2 || w.gaps.back.LosingLong():
 		return now
-	case fresh > 0 && wait > 0 && wait <= pto && w.current.RTT.Known && t.standIns < maxStandIns:
+	case fresh > 0 && wait > 0 && wait <= pto && w.current.RTT.Known && t.standIns < maxStandIns && (now.Sub(t.last) < standInTime || w.strained(now)):
 		// Data that comes within a round trip of ours, and not otherwise, is almost surely its answer.
 		t.covered, t.lingering, w.proven = v.Datagrams, false, v.DataSpoke
 		t.standIns++
@@ -184,6 +184,11 @@ func (w *Monitor) due(v View, now mono.Time) mono.Time {
 	// Tunnels with light traffic share one wake-up.
 	t.next = now.Add(Interval - time.Duration(now)%Interval)
 	return t.next
+}
+
+// strained reports whether the peer may be overloaded, as it has lately been slow, or lost a test.
+func (w *Monitor) strained(now mono.Time) bool {
+	return w.overloaded(now) || now.Sub(w.prober.lastLost) < memory
 }
 
 func flowing(v View, within time.Duration, now mono.Time) bool {

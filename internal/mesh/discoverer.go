@@ -9,6 +9,7 @@ import (
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh/dial"
 	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mesh/nebula"
 	"laneway/internal/mesh/relay"
 	"laneway/internal/mono"
 	"laneway/internal/wire"
@@ -17,14 +18,17 @@ import (
 // discoverer carries out what lighthouse.Discovery asks for.
 type discoverer struct {
 	hostmap.Env
-	discovery *lighthouse.Discovery
-	dialer    *dial.Dialer
-	relays    *relay.Manager
-	lanes     *lanes.Manager
-	responder *responder
-	liveness  *liveness
-	ownNAT    func(mono.Time) NATStatus
-	resolve   func(name string)
+	discovery   *lighthouse.Discovery
+	dialer      *dial.Dialer
+	relays      *relay.Manager
+	lanes       *lanes.Manager
+	responder   *responder
+	nebulaPaths *nebula.Paths
+	liveness    *liveness
+	ownNAT      func(mono.Time) NATStatus
+	resolve     func(name string)
+	// nextOpening is when askToOpen may begin another.
+	nextOpening mono.Time
 }
 
 func (d *discoverer) query(host netip.Addr, now mono.Time) { d.apply(d.discovery.Query(host), now) }
@@ -48,6 +52,9 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 	}
 	for _, host := range out.Learned {
 		d.dialer.Learned(host, out.Callers, now)
+		if out.Callers == wire.FewCallers {
+			d.nebulaPaths.FewCallers(d.Table.Primary(host), now)
+		}
 	}
 	for _, host := range out.Seekers {
 		d.sought(host, now)

@@ -124,6 +124,14 @@ func (s *switchboard) Called(addr netip.Addr, from netip.AddrPort, now mono.Time
 	s.discoverer.called(addr, from, now)
 }
 
+func (s *switchboard) BehindNAT(t *hostmap.Tunnel) bool {
+	return s.discoverer.behindNAT(t)
+}
+
+func (s *switchboard) AskToOpen(t *hostmap.Tunnel, ports []int, now mono.Time) {
+	s.discoverer.askToOpen(t, ports, now)
+}
+
 func (s *switchboard) RelaysOf(addr netip.Addr) []netip.Addr {
 	return s.dialer.RelaysTo(addr)
 }

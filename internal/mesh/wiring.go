@@ -49,7 +49,7 @@ func (m *Mesh) join(o Options, now mono.Time) {
 	}
 	m.validator = validator{Env: env, lanes: m.lanes, liveness: &m.liveness, relays: m.relays, nebulaPaths: m.nebulaPaths}
 	m.roaming = roaming{Env: env, lanes: m.lanes, discovery: m.discovery, discoverer: &m.discoverer, rendezvous: m.rendezvous, nebulaPaths: m.nebulaPaths, prober: prober}
-	m.discoverer = discoverer{Env: env, discovery: m.discovery, dialer: m.dialer, relays: m.relays, lanes: m.lanes, responder: &m.responder, liveness: &m.liveness, ownNAT: m.NAT, resolve: o.Resolve}
+	m.discoverer = discoverer{Env: env, discovery: m.discovery, dialer: m.dialer, relays: m.relays, lanes: m.lanes, responder: &m.responder, liveness: &m.liveness, nebulaPaths: m.nebulaPaths, ownNAT: m.NAT, resolve: o.Resolve}
 	m.recvErrors = recvErrors{
 		Env: env, dialer: m.dialer, liveness: &m.liveness, relays: m.relays, nebulaPaths: m.nebulaPaths, prober: prober, closer: m.closer,
 		started: now, budget: rate.NewLimiter(recvErrorRate, recvErrorRate),

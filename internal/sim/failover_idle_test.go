@@ -100,12 +100,12 @@ func TestTwoNATsLeaveAPathThatIsDeadBothWays(t *testing.T) {
 func TestNebulaSpeaksFirstOnAPathThatDiedWhileIdle(t *testing.T) {
 	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
 		s.introduce(ours, nebula)
-		s.run(time.Minute)
+		s.run(time.Minute + s.upTo(2*second))
 		_, back := s.links(ours, nebula)
 		back.Dead = true
 		flow := s.AddFlow(nebula, ours, 200*ms, 100)
 		s.run(2 * promise)
-		knownbug.Always(s, "failover-with-nebula-over-3-s", overdue(flow))
+		s.check(overdue(flow))
 	})
 }
 

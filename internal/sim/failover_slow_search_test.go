@@ -138,7 +138,7 @@ func TestStreamFromNebulaIsNoAnswerToOurs(t *testing.T) {
 		out, _ := s.links(ours, nebula)
 		s.cut(ours, nebula, out)
 		s.run(4 * promise)
-		knownbug.Always(s, "stream-passes-for-answers", overdue(flow))
+		s.check(overdue(flow))
 	})
 }
 

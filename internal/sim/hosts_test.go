@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/sim"
+	"laneway/internal/wire"
 )
 
 func TestRestartedPeerCarriesTrafficWithinASecond(t *testing.T) {
@@ -113,7 +114,13 @@ func TestIdleTunnelSendsOnlyPunches(t *testing.T) {
 		if b.Nebula {
 			paths = 1
 		}
+		probes, index := 0, a.Peer(b).RemoteIndex
 		s.Net.Tap = func(d sim.Datagram) bool {
+			if h, err := wire.ParseHeader(d.Data); b.Nebula && err == nil && h.Index != index && (h.Type == wire.TypeLighthouse || h.Type == wire.TypeRecvError) {
+				probes++
+				s.want(probes <= 2*67, "more than a probe and its answer in each 1.5 s")
+				return true
+			}
 			s.want(len(d.Data) == 1, "an idle host sent %x", d.Data)
 			punches[d.From.Port()]++
 			return true

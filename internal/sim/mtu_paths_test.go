@@ -207,21 +207,27 @@ func TestQuietTunnelMeasuresAgainOnce(t *testing.T) {
 func TestNebulaInANATLeavesAFaultyPath(t *testing.T) {
 	for fault, passes := range map[string]int{"dead": 0, "narrow": 600} {
 		t.Run(fault, func(t *testing.T) {
-			eachSeed(t, func(s scene) {
-				hub, ours, nebula := s.AddHost("hub"), s.AddHost("ours"), s.AddHost("nebula")
-				ours.UseLighthouse(hub)
-				nebula.UseLighthouse(hub)
-				nebula.Nebula = true
-				s.shelter(nebula, sim.PreservingNAT)
-				flows := s.meet(nebula, ours, second)
-				s.Net.Tap = func(d sim.Datagram) bool {
-					return d.From != nebula.Listen() || d.To != ours.Listen() || len(d.Data) <= passes
-				}
-				s.run(3 * promise)
-				knownbug.Always(s, "nebula-in-a-nat-has-one-path", overdue(flows[0]))
-			})
+			eachSeed(t, func(s scene) { s.check(s.overdueFromANebulaIn(sim.PreservingNAT, passes)) })
 		})
 	}
+}
+
+func TestNebulaInANATThatChangesPortsLeavesADeadPath(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		knownbug.Always(s, "nebula-in-a-nat-has-one-path", s.overdueFromANebulaIn(sim.RandomNAT, 0))
+	})
+}
+
+// overdueFromANebulaIn has the path of a sheltered Nebula's flow drop what is longer than passes.
+func (s scene) overdueFromANebulaIn(nat sim.NATKind, passes int) error {
+	ours, nebula, _ := s.behindNATs(sim.NoNAT, nat)
+	nebula.Nebula = true
+	flows := s.meet(nebula, ours, second)
+	s.Net.Tap = func(d sim.Datagram) bool {
+		return d.From.Addr() != nebula.Public || d.To != ours.Listen() || len(d.Data) <= passes
+	}
+	s.run(3 * promise)
+	return overdue(flows[0])
 }
 
 func TestLossThatBeginsAsATransferEndsMovesNothing(t *testing.T) {

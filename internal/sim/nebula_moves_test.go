@@ -135,7 +135,7 @@ func TestLossFromANebulaPeerIsCountedAcrossAMove(t *testing.T) {
 	})
 }
 
-func TestPingsToANebulaPeerCostLittleMoreThanThemselves(t *testing.T) {
+func TestEveryOtherPingToANebulaStandsInForATest(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
 		s.startAll()
 		const pings = 100
@@ -148,7 +148,7 @@ func TestPingsToANebulaPeerCostLittleMoreThanThemselves(t *testing.T) {
 		ping(5)
 		before := s.Net.Sent
 		ping(pings)
-		s.want(s.Net.Sent-before <= 2*pings*11/10, "%d pings took %d datagrams", pings, s.Net.Sent-before)
+		s.want(s.Net.Sent-before <= 3*pings, "%d pings took %d datagrams", pings, s.Net.Sent-before)
 		out, _ := s.links(a, b)
 		out.Dead = true
 		p := s.AddPull(a, b, 1, second)

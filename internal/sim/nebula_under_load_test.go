@@ -151,7 +151,8 @@ func TestSlowNebulaHubIsSentFewTests(t *testing.T) {
 		took := c.meet()
 		s.run(3 * second)
 		each := (heard[wire.TypeTest] + heard[wire.TypeLighthouse]) / peers
-		s.want(took <= 5500*ms && each <= 10, "all met in %v, and each peer sent %d tests and probes", took, each)
+		const idleProbe = 1
+		s.want(took <= 5500*ms && each <= 10+idleProbe, "all met in %v, and each peer sent %d tests and probes", took, each)
 		s.Logf("all met in %v, with %d datagrams each: %v", took, each, heard)
 	})
 }

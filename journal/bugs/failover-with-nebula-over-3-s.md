@@ -1,4 +1,4 @@
-# Open: two failovers with Nebula take over 3 s
+# Partly open: two failovers with Nebula take over 3 s
 
 **Found by** earlier closing checks (K26). See [the roll call](../roll-call.md) and [Nebula's probes](../nebula-probes.md) for what was tried.
 
@@ -15,3 +15,22 @@ No width serves both. Until a probe is answered, a paused peer and dead paths lo
 
 `lanelab chaos --light --faults waves` met stalls of 3.5 and 6 s in 2 runs of 12, both from a Nebula to a host behind a NAT. The longer began as Nebula spoke first. The other was not traced.
 `TestDrillOnThreeMachines` also has an expected failure under this name.
+
+## Fixed: Nebula speaks first
+
+The promise outranks an idle tunnel's silence, so the probe is now kept (`mesh/nebula/watch.go`). It goes every 1.5 s. After a miss it goes from other ports too, and only if one of those is answered does the monitor test and search.
+So an outage costs a few probes and ends no tunnel. This also leads a Nebula off a dead path to our lighthouse, which it could never leave, and mends the paths from Nebula lighthouses and relays.
+
+**Cost.** 80 datagrams a minute for each idle tunnel, both ways together, which also wait in a paused Nebula's socket. A host sends at most 600 a second, so beyond 900 Nebula peers it is slower.
+A Nebula that answers only one port is behind a NAT, and may be a phone. It is not watched, and still waits if it speaks first.
+
+**What failed.** Rounds of 4 and 5 probes after a miss, beside a relay request's own, sent a silent relay 321 datagrams where 200 are allowed. Watching from the handshake's end sent a slow hub 14 from each caller, where 10 are.
+The rounds are now 2 and 3. They rest while anything else awaits an answer, and after a slow handshake.
+
+**Tests.** `TestNebulaSpeaksFirstOnAPathThatDiedWhileIdle` passes 200 seeds, and has a twin on real Nebulas. `TestOurLighthouseLeadsANebulaOffADeadPath`, `TestIdleNebulaKeepsItsTunnelThroughAnOutage`, `TestIdleNebulaInANATIsNotProbed`.
+`TestIdleTunnelSendsOnlyPunches` now allows a Nebula those probes, and still no sealed packet. `TestSlowNebulaHubIsSentFewTests` allows the one that each caller sends once all have met.
+
+## Fixed with a Laneway lighthouse: light traffic
+
+"A paused peer and dead paths look the same" holds only for one caller. All who miss a hub ask a lighthouse for it, and [that says if they are few](callers-and-slow-hubs.md). The search is then wide.
+`TestLightTrafficToANebulaThatNobodyElseMissesIsSearchedForWidely` shows it. With a Nebula lighthouse, or none, the bug stays open.

@@ -1,4 +1,4 @@
-# Open: a Nebula behind a NAT cannot leave its path
+# Partly open: a Nebula behind a NAT could not leave its path
 
 **Found by** `record-chaos --seed 515939`, the script of the `record` tester, a model. Promises B4, N6.
 
@@ -9,10 +9,18 @@
 With 1.6.1 the direction that works can stop too, from when we call it again: after 0.8 s by a relay, or 5.6 s directly. It keeps one tunnel, and drops the old one as it answers.
 If its way to the relay works, that call restores both directions, for the loss of a round trip.
 
-**Why it is open.** No datagram of ours can open another path. Nebula would have to be told to punch toward a pool port, and it takes that only from its lighthouse, which names the addresses that we have reported.
+**Why it was open.** No datagram of ours can open another path. Nebula would have to be told to punch toward a pool port, and it takes that only from its lighthouse, which names the addresses that we have reported.
 
 **Tried,** in the simulation: reporting three pool ports too. In 50 runs a dead path then stalled the flow for 7 s, and a narrow one for all of the 9 s watched.
 By reading, a search would also have to ask the lighthouse at once, wait out `punchy.delay` and then try just those ports. That was not built: every caller would send
 four handshakes in place of one, and could settle on a pool port.
 
-**Test.** `TestNebulaInANATLeavesAFaultyPath`, in `internal/sim`, an expected failure.
+**Fix** (`compat/opening.go`, `mesh/nebula_nat.go`). That is now built, without its cost. When a search has tried other ports in vain, the host reports seven pool ports, asks for the peer, and takes the ports back 60 ms later.
+It probes from them after 1.2 and 1.8 s. Any lighthouse will do, Nebula's too. "Only a change to Nebula could end this" was wrong.
+
+**Cost.** Three messages to each lighthouse, 14 probes and seven sessions in the peer's NAT, once in 3 s while a sheltered Nebula is silent. A host that asks for us in those 60 ms dials the pool ports too.
+
+**What is left.** Either NAT may change ports. The punch then comes from a port that we do not learn, as punches are discarded unread. It also takes a lighthouse, other than this host, and a `punchy.delay` of under 1.7 s.
+A stateful firewall with no NAT is not recognised.
+
+**Tests.** `TestNebulaInANATLeavesAFaultyPath` passes 200 seeds, and `TestNebulaInANATIsLedOffADeadPath` three real releases. `TestNebulaInANATThatChangesPortsLeavesADeadPath` is an expected failure.

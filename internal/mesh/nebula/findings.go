@@ -46,3 +46,17 @@ func (n *Paths) SharesPath(primary *hostmap.Tunnel, arrival plane.Path, now mono
 	leftPort := monitor.HeldDown(now) > 0 && primary.Flowing(path.MaxQueue, now) && arrival.Port == 0 && arrival.Addr == primary.Path().Addr && !primary.Relayed()
 	return (leftPort || monitor.IsAlias(arrival.Addr)) && !monitor.Silent()
 }
+
+// FewCallers takes a lighthouse's word that few hosts seek the peer of a primary, which may be nil. All would, if it were overloaded.
+func (n *Paths) FewCallers(t *hostmap.Tunnel, now mono.Time) {
+	if n.Monitors(t) && pathStateOf(t).monitor.Silent() && !n.mesh.BehindNAT(t) && !n.mesh.HasEntries(t) {
+		pathStateOf(t).monitor.NotOverloaded(now)
+	}
+}
+
+// openNAT has a peer open its NAT, if that may be what keeps the monitor's search out.
+func (n *Paths) openNAT(t *hostmap.Tunnel, now mono.Time) {
+	if monitor := pathStateOf(t).monitor; monitor != nil && monitor.ShutOut(now) && n.mesh.BehindNAT(t) {
+		n.mesh.AskToOpen(t, monitor.Opening(len(n.Self.Ports), now), now)
+	}
+}

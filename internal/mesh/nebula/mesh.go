@@ -14,6 +14,10 @@ type Mesh interface {
 	Leaving(t *hostmap.Tunnel, now mono.Time)
 	// Moved is told of each of a monitor's moves that the peer has followed.
 	Moved(t *hostmap.Tunnel, from plane.Path, why string, now mono.Time)
+	// AskToOpen has a peer open its NAT to some of our ports.
+	AskToOpen(t *hostmap.Tunnel, ports []int, now mono.Time)
+	// BehindNAT reports whether a lighthouse has given a private address for a peer, beside the one in use.
+	BehindNAT(t *hostmap.Tunnel) bool
 	// Verify tests a primary, and replaces it if there is no answer.
 	Verify(t *hostmap.Tunnel, why hostmap.Symptom, now mono.Time)
 	Health(t *hostmap.Tunnel) hostmap.Health

@@ -160,6 +160,7 @@ func (n *Paths) step(t *hostmap.Tunnel, now mono.Time) {
 	for _, a := range plan.Actions {
 		n.act(t, a, now)
 	}
+	n.openNAT(t, now)
 	if s.step.Set(plan.Next); plan.Sleep {
 		// A datagram that came before this has raised no event.
 		if t.Sleep(); t.Counters().Datagrams != view.Datagrams {

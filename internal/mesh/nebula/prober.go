@@ -26,6 +26,7 @@ type probing struct {
 	// unprobed is when routes were last tested with no probe answered, or 0. The next such test is gap after that, or after the tunnel was made.
 	unprobed mono.Time
 	gap      time.Duration
+	watch    watch
 }
 
 func probingOf(t *hostmap.Tunnel) *probing { return hostmap.StateOf[probing](t) }
@@ -42,6 +43,8 @@ type Prober struct {
 	hostmap.Env
 	byIndex map[wire.Index]pathProbe
 	pool    path.Pool
+	// watched counts the tunnels that have a watch.
+	watched int
 }
 
 // NewProber returns one that awaits no probe.
@@ -58,6 +61,7 @@ func (p *Prober) Adopt(t *hostmap.Tunnel, now mono.Time) {
 		}
 	}
 	probingOf(t).gap = min(gap, lastUnprobedGap)
+	p.startWatch(t, now)
 }
 
 // Forget takes a tunnel that is no longer primary.
@@ -66,6 +70,7 @@ func (p *Prober) Forget(t *hostmap.Tunnel) {
 		delete(p.byIndex, index)
 	}
 	probingOf(t).indexes = nil
+	p.stopWatch(t)
 }
 
 // Try begins a round. The probes of the last few stay awaited, as a round trip may outlast several.
@@ -95,9 +100,13 @@ func (p *Prober) ask(t *hostmap.Tunnel, route plane.Path, answered func(mono.Tim
 // AskElsewhere is ask on the tunnel's path from the pool's next port. An answer shows that a silent peer is running.
 func (p *Prober) AskElsewhere(t *hostmap.Tunnel, answered func(mono.Time), now mono.Time) {
 	p.trim(t, 1)
+	p.ask(t, p.elsewhere(t), answered, now)
+}
+
+func (p *Prober) elsewhere(t *hostmap.Tunnel) plane.Path {
 	route := t.Path()
 	route.Port = p.pool.NextPooled(len(p.Self.Ports))
-	p.ask(t, route, answered, now)
+	return route
 }
 
 // trim forgets all but a few rounds of probes on so many routes.
