@@ -181,7 +181,9 @@ func TestEntriesThatAHostHandsBackStillLapse(t *testing.T) {
 	laptop.stop()
 	r.ahead.Store(int64(4 * time.Hour))
 	laptop.launch() // until it reports the new time, the leap looks like a fault of the authority's clock
-	laptop.await("given an empty blocklist", func() bool { return len(laptop.current.Load().state.Policy.Blocklist) == 0 && len(r.policy().Blocklist) == 0 })
+	laptop.await("given an empty blocklist", func() bool {
+		return len(laptop.current.Load().state.Policy.Blocklist) == 0 && len(r.policy().Blocklist) == 0
+	})
 }
 
 func TestAnEphemeralHostOutlastsAnOutageOfTheAuthority(t *testing.T) {
