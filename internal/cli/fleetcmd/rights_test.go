@@ -381,3 +381,29 @@ func TestNebulaRefusesARevokedHostsCertificateThatIsNotOnRecord(t *testing.T) {
 	}
 	knownbug.Always(t, "revoked-host-returns-off-record", admitted)
 }
+
+// Hosts never take an entry off their blocklists.
+func TestNoHostIsLeftWithACertificateThatWasOnceBlocked(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.put("desk.crt", r.signOffRecord(r.applicant(r.token()), asDesk("--groups", "artist,old")...))
+	r.run("groups", "desk", "artist")
+	nextSecond()
+	r.put("desk.crt", r.signOffRecord(r.applicant(r.token()), asDesk("--groups", "artist,gpu")...))
+	blocking := r.policy()
+	r.run("groups", "desk", "artist,gpu")
+	exported := r.run("export", "desk")
+	if wantGroups(t, exported, "artist", "gpu"); blocking.Blocks(certIn(t, exported)) {
+		t.Error("the exported certificate has been on the blocklist")
+	}
+}
+
+func TestThePolicyNamesARevokedLighthouse(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.twoLighthouses()
+	r.run("revoke", "south")
+	if p := r.policy(); len(p.RevokedLighthouses) != 1 || !slices.Contains(p.Expelled[0].Addrs, p.RevokedLighthouses[0]) {
+		t.Errorf("it names %v", p.RevokedLighthouses)
+	}
+}

@@ -119,7 +119,7 @@ func (a Admin) Current(ctx context.Context, keys *keyring.Keyring, host string) 
 			return err
 		}
 		due := func(c cert.Certificate) bool {
-			return c.Issuer() != signing.Fingerprint || slices.ContainsFunc(c.Groups(), h.Denies) ||
+			return c.Issuer() != signing.Fingerprint || h.Withholds(c) ||
 				c.NotAfter().Sub(a.Now()) < keyring.Lifetime(c)/2 && !keyring.EndsWith(c.NotAfter(), ca)
 		}
 		if certs, err := h.Certs(); err != nil || !inUse || !slices.ContainsFunc(certs, due) {

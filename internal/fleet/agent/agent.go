@@ -69,6 +69,8 @@ type Agent struct {
 	pinged chan netip.Addr
 	// synced tells the gossip that the authority's blocklist is now in force.
 	synced chan struct{}
+	// shutOut says that the authority refused this host when it last judged it.
+	shutOut atomic.Bool
 
 	changed, written chan struct{}
 	lastWrite        atomic.Pointer[write]

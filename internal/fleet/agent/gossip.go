@@ -25,7 +25,7 @@ func (s *State) role(cfg *config.Config, id *pki.Identity) gossip.Role {
 	slices.SortFunc(all, netip.Addr.Compare)
 	role := gossip.Role{Lighthouses: slices.Compact(all), IsLighthouse: slices.ContainsFunc(named, id.IsOwn), AdmitUnconfirmed: cfg.Fleet.AdmitUnconfirmed}
 	if role.Required = role.Lighthouses; len(named) > 0 {
-		role.Required = slices.DeleteFunc(named, id.IsOwn)
+		role.Required = slices.DeleteFunc(named, func(a netip.Addr) bool { return id.IsOwn(a) || slices.Contains(s.Policy.RevokedLighthouses, a) })
 	}
 	return role
 }
@@ -84,7 +84,7 @@ func (a *Agent) gossip(ctx context.Context) {
 func (a *Agent) updateNode(node *gossip.Node) {
 	state, cfg, id := a.Daemon.InForce()
 	role := state.role(cfg, id)
-	role.ShutOut = protocol.IsForbidden(a.Status().Authority)
+	role.ShutOut = a.shutOut.Load()
 	node.SetRole(role)
 	if state.Policy.Serial > node.Serial() {
 		node.Adopt(state.Policy, time.Now())

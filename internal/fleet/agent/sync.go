@@ -73,7 +73,7 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	s.note(&s.status.Authority, err, "No word from the fleet's authority")
+	s.noteAnswer(err)
 	if err != nil || update.WantLedger || update.WantPolicy {
 		return err
 	}
@@ -91,6 +91,13 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 		s.listProblems(ctx)
 	}
 	return nil
+}
+
+func (a *Agent) noteAnswer(err error) {
+	a.note(&a.status.Authority, err, "No word from the fleet's authority")
+	if err == nil || protocol.IsForbidden(err) {
+		a.shutOut.Store(err != nil)
+	}
 }
 
 // request makes one Sync, and hands back whatever the authority asks for. It also returns the policy that it has shown.

@@ -84,6 +84,9 @@ func compose(tx *store.Tx, trust *store.Trust, authorities []config.HostPort, no
 		return p, err
 	}
 	p.Rules = *rules
+	if p.RevokedLighthouses, err = tx.RevokedLighthouses(rules); err != nil {
+		return p, err
+	}
 	if p.Expelled, p.Successors, err = tx.Expulsions(trust); err != nil {
 		return p, err
 	}

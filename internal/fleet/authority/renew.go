@@ -25,7 +25,7 @@ func renewalIsDue(h *store.Host, e *edition, now time.Time) bool {
 	certs, err := h.Certs() // and the renewal then reports the error
 	return err != nil || slices.ContainsFunc(certs, func(c cert.Certificate) bool {
 		left := c.NotAfter().Sub(now) - protocol.PollTime // by the host's next request
-		return c.Issuer() != e.caFingerprint || c.NotBefore().After(now.Add(pki.ClockSlack)) || slices.ContainsFunc(c.Groups(), h.Denies) ||
+		return c.Issuer() != e.caFingerprint || c.NotBefore().After(now.Add(pki.ClockSlack)) || h.Withholds(c) ||
 			left < lifetime/20*9+jitter && !keyring.EndsWith(c.NotAfter(), e.ca)
 	})
 }

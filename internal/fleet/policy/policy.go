@@ -28,6 +28,8 @@ type Policy struct {
 	Expelled    []Expulsion `json:"expelled,omitempty"`
 	// Successors has the keys, in hex, of the sound hosts that have an expelled one's name or address.
 	Successors []string `json:"successors,omitempty"`
+	// RevokedLighthouses are those in the rules for which no host waits.
+	RevokedLighthouses []netip.Addr `json:"revoked_lighthouses,omitempty"`
 	// Dropped has the fingerprint of each CA of somebody else's that the fleet has stopped trusting.
 	Dropped []string `json:"dropped,omitempty"`
 }

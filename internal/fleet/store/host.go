@@ -67,6 +67,8 @@ type Issued struct {
 	NotAfter    time.Time    `json:"not_after"`
 	// Blocked says that it is on the blocklist, even if its host is not revoked.
 	Blocked bool `json:"blocked,omitempty"`
+	// Withheld says that it has been on the blocklist for its groups. Hosts go on refusing it, even if those are granted later.
+	Withheld bool `json:"withheld,omitempty"`
 	// Listed says that the blocklist in the CA's directory names it. It is then kept past its expiry, so that the entry is judged only once.
 	Listed bool `json:"listed,omitempty"`
 }
@@ -155,7 +157,7 @@ func (h *Host) merge(other *Host) {
 	}
 	for _, theirs := range other.Issued {
 		if ours := h.entry(theirs.Fingerprint); ours != nil {
-			ours.Blocked = ours.Blocked || theirs.Blocked
+			ours.Blocked, ours.Withheld = ours.Blocked || theirs.Blocked, ours.Withheld || theirs.Withheld
 		} else {
 			h.Issued = append(h.Issued, theirs)
 		}

@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+
+	"laneway/internal/fleet/policy"
 )
 
 // Host returns the host with an ID, or nil.
@@ -64,6 +66,20 @@ func (tx *Tx) Lighthouses() (all []*Host, err error) {
 	return all, nil
 }
 
+// RevokedLighthouses returns the addresses in the rules at which every host on record is shut out.
+func (tx *Tx) RevokedLighthouses(rules *policy.Rules) (revoked []netip.Addr, err error) {
+	for _, l := range rules.Lighthouses {
+		at, err := tx.HostsAt(l.Addr)
+		if err != nil {
+			return nil, err
+		}
+		if len(at) > 0 && len(slices.DeleteFunc(at, (*Host).ShutOut)) == 0 {
+			revoked = append(revoked, l.Addr)
+		}
+	}
+	return revoked, nil
+}
+
 // A certificate's name may hold bytes that PostgreSQL refuses in text.
 func nameKey(name string) []byte { return []byte(strings.ToLower(name)) }
 
@@ -74,6 +90,9 @@ func addressKey(addr netip.Addr) []byte {
 
 // PutHost adds or replaces a host.
 func (tx *Tx) PutHost(h *Host) error {
+	for i, c := range h.Issued {
+		h.Issued[i].Withheld = c.Withheld || slices.ContainsFunc(c.Groups, h.Denies)
+	}
 	var dropAt int64
 	if h.Ephemeral() {
 		dropAt = h.Lapses().Unix()

@@ -49,6 +49,12 @@ func (h *Host) Blocks(c cert.Certificate) bool {
 	return h.blocks(describe(c))
 }
 
+// Withholds reports whether a certificate is or has been blocked for its groups, so that the host needs another.
+func (h *Host) Withholds(c cert.Certificate) bool {
+	i := h.Find(c)
+	return i != nil && i.Withheld || slices.ContainsFunc(c.Groups(), h.Denies)
+}
+
 // recentIssued is three renewals of both versions, and so more than can be valid at once.
 const recentIssued = 6
 
