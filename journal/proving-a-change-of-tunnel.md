@@ -47,3 +47,14 @@ The closes of a peer that has gone are kept for 10 minutes or more, in about 300
 - After an upgrade or a restart, an ended tunnel's close goes twice ahead of the data, which does not wait for an answer. An upgrade forgets a former tunnel that still lives.
 - What an unanswered drain has sealed for the new tunnel follows the first round at once.
 - [Two cases on one way](bugs/closed-tunnel-takes-the-top-rank.md#what-is-left) put the same datagrams on the wire as a sender that is in order.
+
+## Chaos
+
+`audit-chaos` ran on 20 fresh seeds with this and [the rule for streams](ending-a-stream.md), three at a time on four cores. Seeds 9101 to 9110, with gentle faults, found nothing.
+
+| Seeds 9201 to 9210, with any fault | Seen |
+|---|---|
+| 9203 | [A Nebula's late fragments](bugs/fragments-pass-their-flow.md), since fixed, and a swapping path's own reordering at a Nebula |
+| 9202, 9203, 9204, 9208 | TCP segments lost, with `window_queue` drops at their senders. Whether those paths were full was not traced |
+| 9201, 9206, 9208 | Stalls of over 3 s. Only 9206 was compared, and stalls as long without these changes |
+| 9207 | One datagram dropped as `lost_head` as its receiver upgraded. By reading, a packet that has come in part is not handed over. Not traced |

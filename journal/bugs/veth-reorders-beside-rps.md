@@ -36,9 +36,11 @@ That was a surprise, as the lab had shown no cost for 1 ms at every gap. These a
 
 The rule that was kept holds a leg up for at most 2 ms a second.
 
-**Open, from a Nebula.** The wait is only for a Laneway's data. A Nebula's counter has gaps with no loss, as its tests go to addresses that may not answer, and waiting there broke two simulations.
+**From a Nebula.** The wait was at first only for a Laneway's data. A Nebula's counter has gaps with no loss, as its tests go to addresses that may not answer, and waiting there broke two simulations.
 A relay's renewal stalled a flow for 115 ms, as a message's wait became that for a change of path. Letting only data wait cured that.
 But an overflowing hub was then still sent 4% more probes, which passed its test's limit on 4 seeds of 12, against none. The simulation's Nebula runs our receiver, so that may not be real.
+It was later tried again, and the whole simulation passed, and that test on 12 seeds. So a Nebula's data now waits too, though its messages and relay frames do not.
+A first loss then delays it by 2 ms, which `TestNebulaThatLeavesItsRelayLosesNothing` had to allow.
 
 **What else is left.** A first reordering still costs a batch if it is by more than 2 ms, or comes within a second of a loss. The three scripts were not run again beside RPS.
 
