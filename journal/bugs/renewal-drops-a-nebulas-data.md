@@ -7,6 +7,8 @@
 | `audit-renewal-drops-relayed-nebulas-data` | 3,940 datagrams in 22 renewals | After its hop's renewal, the old tunnel's data waited at a gap in Nebula's counter. The new tunnel took the top rank meanwhile | A new tunnel's data waits while the top one's does, for 1 s at most |
 | `audit-renewal-by-a-nearer-relay-loses` | 80 | The new tunnel began on a nearer relay. Only a change from a relay to a direct path waited for what was in flight | Any change of way waits, between direct paths too |
 
+The first script then lost none. The second lost none in two runs, and 2 datagrams in an earlier one on crowded cores, which was not traced.
+
 **Not taken.** To release the old tunnel's data at once. The gap may be data that is still on the old hop.
 
 **Tried.** A wait of 100 ms for any direct path, which `TestNebulaRefusesWhatATunnelMadeAfterACloseOvertakes` refused. It is now that path's round trip.
