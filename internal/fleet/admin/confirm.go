@@ -76,23 +76,25 @@ func BeginGrant(tx *store.Tx) error {
 	if revoking, err := tx.Revoking(); err != nil || len(revoking) == 0 {
 		return err
 	}
-	// Later, they would also hit a host that is now given such a name.
 	if err := RevokeAgain(tx); err != nil {
 		return err
 	}
 	return tx.ForgetRevoking()
 }
 
-// RevokeAgain extends the latest revocations to the keys that the database has learned of since.
+// RevokeAgain extends the latest revocations to the earlier keys that the database has learned of since.
 func RevokeAgain(tx *store.Tx) error {
 	revoking, err := tx.Revoking()
-	for _, host := range revoking {
-		found, err := find(tx, host)
+	for _, r := range revoking {
+		found, err := find(tx, r.Host)
 		if err != nil && !errors.Is(err, errNoHost) {
 			return err
 		}
 		for _, h := range found {
-			h.Expel(time.Now())
+			if !r.Covers(h) {
+				continue
+			}
+			h.Expel(r.At)
 			if err := tx.PutHost(h); err != nil {
 				return err
 			}

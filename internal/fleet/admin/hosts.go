@@ -27,14 +27,14 @@ func (a Admin) Revoke(ctx context.Context, hosts []string, force bool) (r Revoca
 	r.Head, err = a.takeAway(ctx, func(tx *store.Tx) error {
 		r = Revocation{}
 		before, err := tx.Lighthouses()
-		if err == nil {
-			err = tx.NoteRevoking(hosts)
-		}
 		if err != nil {
 			return err
 		}
 		for _, host := range hosts {
 			found, err := find(tx, host)
+			if err == nil {
+				err = tx.NoteRevoking(store.Revoking{Host: host, At: a.Now()})
+			}
 			if err != nil {
 				return err
 			}

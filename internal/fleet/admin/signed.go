@@ -164,7 +164,7 @@ func (a Admin) RecordRenewed(ctx context.Context, certs []cert.Certificate) erro
 			return fmt.Errorf("the fleet has revoked %q, or taken one of its groups: leave its file out", c.Name())
 		}
 		held, _ := h.Certs() // none for a new host
-		if h.Record(c); len(held) == 0 || h.Membership == nil && pki.SameRights(c, held[len(held)-1]) {
+		if h.RecordSigned(a.Now(), c); len(held) == 0 || h.Membership == nil && pki.SameRights(c, held[len(held)-1]) {
 			h.Assign(h.WithPartner(certs, a.Now()), a.Now(), h.Source)
 		}
 		return nil

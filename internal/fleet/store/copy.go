@@ -71,7 +71,7 @@ type Snapshot struct {
 	Trust *Trust
 
 	restored bool
-	revoking []string
+	revoking []Revoking
 	rows     []Row
 	policies []policyRow
 }
@@ -130,7 +130,7 @@ func (s *Store) Merge(ctx context.Context, snapshot *Snapshot) error {
 				return err
 			}
 		}
-		if err := tx.NoteRevoking(snapshot.revoking); err != nil || !snapshot.restored {
+		if err := tx.NoteRevoking(snapshot.revoking...); err != nil || !snapshot.restored {
 			return err
 		}
 		return tx.SetRestored(true)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/hex"
 	"net/netip"
 	"slices"
@@ -71,6 +72,8 @@ type Issued struct {
 	Withheld bool `json:"withheld,omitempty"`
 	// Listed says that the blocklist in the CA's directory names it. It is then kept past its expiry, so that the entry is judged only once.
 	Listed bool `json:"listed,omitempty"`
+	// Signed is when the fleet signed it, which is after it begins. For another tool's, it is when it begins.
+	Signed time.Time `json:"signed,omitzero"`
 }
 
 // Lapses is when even a host with a slow clock has stopped accepting the certificate.
@@ -105,9 +108,16 @@ func (h *Host) entry(fingerprints ...string) *Issued {
 
 // Record adds certificates to Issued, and reports whether any was new.
 func (h *Host) Record(certs ...cert.Certificate) (added bool) {
+	return h.RecordSigned(time.Time{}, certs...)
+}
+
+// RecordSigned is Record for certificates whose time of signing is known.
+func (h *Host) RecordSigned(at time.Time, certs ...cert.Certificate) (added bool) {
 	for _, c := range certs {
 		if h.Find(c) == nil {
-			h.Issued, added = append(h.Issued, describe(c)), true
+			i := describe(c)
+			i.Signed = cmp.Or(at, c.NotBefore()).UTC()
+			h.Issued, added = append(h.Issued, i), true
 		}
 	}
 	return added
@@ -116,7 +126,7 @@ func (h *Host) Record(certs ...cert.Certificate) (added bool) {
 // Assign makes certs, which were signed at the given time, those that the host should be using.
 func (h *Host) Assign(certs []cert.Certificate, signed time.Time, source Source) {
 	certs = pki.ByVersion(certs)
-	h.Record(certs...)
+	h.RecordSigned(signed, certs...)
 	h.Certificate, h.Current, h.Source, h.Changed = pki.EncodeCerts(certs...), describe(newest(certs)), source, Later(signed, h.Changed)
 }
 
@@ -158,6 +168,9 @@ func (h *Host) merge(other *Host) {
 	for _, theirs := range other.Issued {
 		if ours := h.entry(theirs.Fingerprint); ours != nil {
 			ours.Blocked, ours.Withheld = ours.Blocked || theirs.Blocked, ours.Withheld || theirs.Withheld
+			if theirs.Signed.After(ours.Signed) {
+				ours.Signed = theirs.Signed
+			}
 		} else {
 			h.Issued = append(h.Issued, theirs)
 		}

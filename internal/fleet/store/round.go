@@ -163,19 +163,3 @@ func (tx *Tx) unknownLighthouses() (unknown []string, err error) {
 	}
 	return unknown, nil
 }
-
-// NoteRevoking remembers the names or addresses of a revocation, since a ledger may yet bring more of their keys.
-func (tx *Tx) NoteRevoking(hosts []string) error {
-	for _, host := range hosts {
-		if err := tx.exec(`INSERT INTO revoking VALUES ($1) ON CONFLICT DO NOTHING`, []byte(host)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Revoking returns them.
-func (tx *Tx) Revoking() ([]string, error) { return column[string](tx, `SELECT host FROM revoking`) }
-
-// ForgetRevoking is for when they have been applied to a database that has caught up.
-func (tx *Tx) ForgetRevoking() error { return tx.exec(`DELETE FROM revoking`) }

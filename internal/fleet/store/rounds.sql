@@ -5,5 +5,5 @@ CREATE TABLE rounds (nudges BIGINT NOT NULL, body TEXT NOT NULL);
 INSERT INTO rounds VALUES (0, '{}');
 -- What is known of each lighthouse's ledger.
 CREATE TABLE ledgers (host TEXT PRIMARY KEY REFERENCES hosts ON DELETE CASCADE, body TEXT NOT NULL);
--- The names and addresses that have been revoked since the database was last known to have all of their keys.
-CREATE TABLE revoking (host BYTEA PRIMARY KEY);
+-- The names and addresses that have been revoked since the database was last known to have all of their keys, with Unix nanoseconds.
+CREATE TABLE revoking (host BYTEA PRIMARY KEY, revoked_at BIGINT NOT NULL);
