@@ -52,3 +52,21 @@ func TestANewCAStopsForTheHostsOfAnother(t *testing.T) {
 		t.Error("the lighthouse has a certificate that the other site refuses")
 	}
 }
+
+func TestAnOldPolicyDropsNoCAThatWasTrustedAgain(t *testing.T) {
+	t.Parallel()
+	r, ca := newRig(t), read(t, newRig(t).file("ca.crt"))
+	write(t, r.file("other-cas.pem"), ca)
+	r.serve().lighthouse()
+	laptop, backup := r.add("laptop").start(), r.backUp()
+	r.put("other-cas.pem", "# none now\n")
+	r.run("trust")
+	laptop.stop()
+	r.put("other-cas.pem", ca)
+	r.run("trust")
+	r.restore(backup).serve().add("caught-up")
+	laptop.start()
+	if r.add("later"); len(r.policy().Trusted) != 2 {
+		t.Error("the CA is dropped")
+	}
+}

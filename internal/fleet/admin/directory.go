@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"time"
 
 	"github.com/slackhq/nebula/cert"
 
@@ -34,7 +35,7 @@ func (a Admin) Found(ctx context.Context, keys *keyring.Keyring, n Network, r Re
 		}
 		// These settings have no time of change, so any from a lighthouse outrank them.
 		trust := &store.Trust{Key: keys.Public(), Network: n.Overlay, CAs: []store.CA{keys.Entry(n.CA, store.CASigning)}}
-		trust.AddForeign(n.OtherCAs)
+		trust.AddForeign(n.OtherCAs, time.Time{})
 		if err := tx.PutTrust(trust); err != nil {
 			return err
 		}
@@ -120,8 +121,8 @@ func (a Admin) changeOtherCAs(tx *store.Tx, add []cert.Certificate, drop []strin
 	if err != nil {
 		return err
 	}
-	trust.AddForeign(add)
-	trust.Drop(drop)
+	trust.AddForeign(add, a.Now())
+	trust.Drop(drop, a.Now())
 	trust.Changed = a.later(trust.Changed)
 	return tx.PutTrust(trust)
 }

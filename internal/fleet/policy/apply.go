@@ -47,7 +47,7 @@ func (s *Signed) Apply(own *config.Config, m pki.Material) (*config.Config, pki.
 // otherCAs returns those of a host's own of which the policy says nothing.
 func (s *Signed) otherCAs(own []cert.Certificate) []cert.Certificate {
 	return slices.DeleteFunc(slices.Clone(own), func(ca cert.Certificate) bool {
-		return pki.Among(s.Trusted, ca) || slices.Contains(s.Lineage, pki.Fingerprint(ca)) || slices.Contains(s.Dropped, pki.Fingerprint(ca))
+		return pki.Among(s.Trusted, ca) || slices.Contains(s.Lineage, pki.Fingerprint(ca)) || !s.Dropped[pki.Fingerprint(ca)].IsZero()
 	})
 }
 

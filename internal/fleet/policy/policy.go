@@ -30,9 +30,11 @@ type Policy struct {
 	Successors []string `json:"successors,omitempty"`
 	// RevokedLighthouses are those in the rules for which no host waits.
 	RevokedLighthouses []netip.Addr `json:"revoked_lighthouses,omitempty"`
-	// Dropped has the fingerprint of each CA of somebody else's that the fleet has stopped trusting.
-	Dropped []string `json:"dropped,omitempty"`
+	Dropped            Drops        `json:"dropped,omitempty"`
 }
+
+// Drops says, by fingerprint, when the fleet stopped trusting each of some CAs of somebody else's.
+type Drops map[string]time.Time
 
 // Blocks reports whether the blocklist has a certificate. A P-256 signature has a twin, and so two fingerprints.
 func (p *Policy) Blocks(c cert.Certificate) bool {

@@ -51,7 +51,7 @@ func (tx *Tx) MergePolicy(p *policy.Signed, now time.Time) error {
 		return err
 	}
 	trust.mergeCAs(trust.casOf(p))
-	trust.Drop(p.Dropped)
+	trust.mergeDrops(p.Dropped)
 	if err := tx.PutTrust(trust); err != nil {
 		return err
 	}

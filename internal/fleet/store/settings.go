@@ -31,9 +31,9 @@ var ErrEmpty = errors.New("the fleet's database is empty: start 'laneway fleet s
 // Trust is the fleet's identity and its CAs.
 type Trust struct {
 	Key     policy.Key   `json:"key"`
-	Network netip.Prefix `json:"network"`           // from which addresses are leased
-	CAs     []CA         `json:"cas"`               // oldest first
-	Dropped []string     `json:"dropped,omitempty"` // as in policy.Policy
+	Network netip.Prefix `json:"network"` // from which addresses are leased
+	CAs     []CA         `json:"cas"`     // oldest first
+	Dropped policy.Drops `json:"dropped,omitempty"`
 	Changed time.Time    `json:"changed"`
 }
 
@@ -56,6 +56,8 @@ type CA struct {
 	State       CAState `json:"state"`
 	// SealedKey lets other authorities sign with a CA that one of them has made. Opening it takes the fleet's key.
 	SealedKey []byte `json:"sealed_key,omitempty"`
+	// Added is when a foreign CA came to be trusted.
+	Added time.Time `json:"added,omitzero"`
 }
 
 // Cert parses Certificate.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 // lifeOfCA has the states of a CA of the fleet's own, in their order.
 var lifeOfCA = []CAState{CANext, CASigning, CAFormer, CARetired}
 
-// mergeTrust takes the other CAs from the later of two copies. The fleet's own never go back to an earlier state.
+// mergeTrust takes the other CAs from the later of two copies, but for those that either has dropped since. The fleet's own never go back to an earlier state.
 func (tx *Tx) mergeTrust(theirs *Trust) error {
 	ours, err := get[Trust](tx, settings, trustID)
 	switch {
@@ -26,6 +27,7 @@ func (tx *Tx) mergeTrust(theirs *Trust) error {
 		ours, theirs = theirs, ours
 	}
 	ours.mergeCAs(theirs.CAs)
+	ours.mergeDrops(theirs.Dropped)
 	return tx.PutTrust(ours)
 }
 
@@ -112,22 +114,33 @@ func (t *Trust) Foreign() (cas []cert.Certificate) {
 }
 
 // AddForeign trusts those of some CAs that are not among the fleet's already.
-func (t *Trust) AddForeign(cas []cert.Certificate) {
+func (t *Trust) AddForeign(cas []cert.Certificate, now time.Time) {
 	for _, ca := range cas {
 		if fingerprint := pki.Fingerprint(ca); !t.Has(fingerprint) {
-			t.CAs = append(t.CAs, CA{Certificate: pki.EncodeCerts(ca), Fingerprint: fingerprint, State: CAForeign})
-			t.Dropped = slices.DeleteFunc(t.Dropped, func(f string) bool { return f == fingerprint })
+			t.CAs = append(t.CAs, CA{Certificate: pki.EncodeCerts(ca), Fingerprint: fingerprint, State: CAForeign, Added: Later(now, t.Dropped[fingerprint])})
+			delete(t.Dropped, fingerprint)
 		}
 	}
 }
 
 // Drop ends the trust in those of some CAs that are foreign. They are not kept as retired, or rules that name them would admit the fleet's own hosts.
-func (t *Trust) Drop(fingerprints []string) {
-	t.CAs = slices.DeleteFunc(t.CAs, func(ca CA) bool {
-		drop := ca.State == CAForeign && slices.Contains(fingerprints, ca.Fingerprint)
-		if drop {
-			t.Dropped = append(t.Dropped, ca.Fingerprint)
+func (t *Trust) Drop(fingerprints []string, now time.Time) {
+	drops := policy.Drops{}
+	for _, ca := range t.CAs {
+		if slices.Contains(fingerprints, ca.Fingerprint) {
+			drops[ca.Fingerprint] = Later(now, ca.Added)
 		}
-		return drop
-	})
+	}
+	t.mergeDrops(drops)
+}
+
+// mergeDrops spares a CA that has been added since.
+func (t *Trust) mergeDrops(drops policy.Drops) {
+	t.CAs = slices.DeleteFunc(t.CAs, func(ca CA) bool { return ca.State == CAForeign && drops[ca.Fingerprint].After(ca.Added) })
+	t.Dropped = maps.Collect(maps.All(t.Dropped)) // not nil
+	for fingerprint, at := range drops {
+		if !t.Has(fingerprint) && at.After(t.Dropped[fingerprint]) {
+			t.Dropped[fingerprint] = at
+		}
+	}
 }
