@@ -250,8 +250,8 @@ func wantStatus(t *testing.T, err error, status int) {
 	}
 }
 
+// It runs alone, as it must make requests faster than the limit allows.
 func TestTheAuthorityRefusesUnsoundRequests(t *testing.T) {
-	t.Parallel()
 	r, ctx := newRig(t).serve(), t.Context()
 	token := r.token("--uses", "9")
 	member, stranger := r.applicant(token), r.applicant(token)
