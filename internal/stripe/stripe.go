@@ -31,6 +31,8 @@ const (
 	swing = 0.3
 	// If goodput rises by more than maxRise, the paths were not its limit before, and the trial shows nothing.
 	maxRise = 1.3
+	// A blind verdict ends if goodput is under collapsedShare of the trial's for collapseTime. The one path in use may have been throttled.
+	collapsedShare, collapseTime = 0.25, time.Second
 )
 
 // Lane is one that transfers may take.
@@ -93,6 +95,8 @@ type Policy struct {
 
 	// meter has run since the lanes began to seem shared, or since the trial's first quarter.
 	meter meter
+	// recent has run for up to collapseTime.
+	recent meter
 	// policed is when each lane last was.
 	policed [1 + wire.MaxLanes]mono.Time
 
@@ -113,6 +117,12 @@ func (p *Policy) Choose(lanes []Lane, queue func(a, b int) bool, rtt time.Durati
 			p.policed[l.Number] = now
 		}
 		lanes[i].Policed = now < p.policed[l.Number].Add(minTerm) && p.policed[l.Number] != 0
+	}
+	if now.Sub(p.recent.since) >= collapseTime {
+		if p.blind && p.needed == 0 && p.recent.rate(lanes, now) < collapsedShare*p.before {
+			p.verdict, p.lapses = untried, now
+		}
+		p.recent.start(lanes, now)
 	}
 	if p.blind && p.needed == 0 && now >= p.lapses {
 		p.out, p.blind = Set{}, false

@@ -117,3 +117,22 @@ func TestFloorLastsOnlyWhileItGains(t *testing.T) {
 		}
 	}
 }
+
+func TestABlindVerdictEndsWhenGoodputCollapses(t *testing.T) {
+	var p Policy
+	sent, now := uint64(1), mono.Start
+	run := func(length time.Duration, datagrams uint64) {
+		for end := now.Add(length); now < end; now, sent = now.Add(10*ms), sent+datagrams {
+			lanes := []Lane{{Number: 1, Transfers: 1, Sent: sent, Policed: true, Limited: true}, {Number: 2, Sent: 1, Policed: true}}
+			if p.Choose(lanes, func(_, _ int) bool { return false }, 10*ms, now); datagrams < 10 && !p.Blind() {
+				return
+			}
+		}
+	}
+	if run(40*time.Second, 84); !p.Blind() {
+		t.Fatal("the lanes are not taken to share a policer")
+	}
+	if run(3*time.Second, 2); p.Blind() {
+		t.Error("the verdict stands")
+	}
+}
