@@ -21,14 +21,33 @@ const (
 type hostLag struct {
 	peak time.Duration
 	at   mono.Time
+	// woke is when the first late message of this spell was read. recurred says that one which came afterwards was late too.
+	woke     mono.Time
+	recurred bool
 }
 
 func (h *hostLag) sample(wait time.Duration, now mono.Time) {
 	peak := h.faded(now)
+	switch came := now.Add(-wait); {
+	case came >= h.woke && came.Sub(h.woke) <= path.MaxPTO && wait > max(peak/2, path.MaxAckDelay):
+		h.recurred = true
+	case wait > path.MaxPTO && peak <= path.MaxAckDelay:
+		h.woke, h.recurred = now, false
+	case h.wasOnePause(now):
+		h.woke = 0
+	}
 	h.peak, h.at = peak+max(min(wait, path.MaxPTO)-peak, 0)/lagSamples, now
 }
 
+// wasOnePause reports whether the lag is all due to one long stop, which every tunnel has sampled, and which says nothing of the time since.
+func (h *hostLag) wasOnePause(now mono.Time) bool {
+	return h.woke != 0 && !h.recurred && now.Sub(h.woke) > path.MaxPTO
+}
+
 func (h *hostLag) faded(now mono.Time) time.Duration {
+	if h.wasOnePause(now) {
+		return 0
+	}
 	return time.Duration(float64(h.peak) * (1 - path.Gain(max(now.Sub(h.at), 0), lagMemory)))
 }
 

@@ -80,6 +80,8 @@ func (d *reportDelay) review(s strain, now mono.Time) {
 	}
 	if d.lag >= wire.MaxReportDelay {
 		d.swampedAt = now
+	} else if d.lag <= wire.MaxSkip {
+		d.swampedAt = 0
 	}
 	if agreed := d.agreed(); agreed >= d.longest || now >= d.longestEnd {
 		d.longest, d.longestEnd = agreed, now.Add(slowInterval)

@@ -45,3 +45,8 @@ So the tunnel dropped nothing that was offered after 75.0 s, and the run ended b
 | Nebula | 2.7 s; 5 s | 48 s | 49 s; 50 s |
 
 Nothing was changed. To drop what has waited through a pause would add losses, and [a partition teaches TCP the same](../long-timeouts.md#wrong-guesses).
+
+## A retry that lives until the next
+
+A tail that followed a silence was kept for twice that silence, up to 30 s. `TestTransferResumesInTimeAfterALongerOutage` then passed toward a Nebula, but between Laneways it still stalled for 5.2 s, which was not traced.
+It was not kept: it helps only while the tunnel lasts, which is about 10 s, and the round trip that it teaches TCP was not measured. A longer outage also needs the gate to keep a retry, and the dial to go on.
