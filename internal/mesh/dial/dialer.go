@@ -258,7 +258,8 @@ func (d *Dialer) try(dl *Dial, now mono.Time) {
 	d.call(dl, now)
 	// Nebula too asks again at the fifth.
 	overdue := dl.attempts == 5 || len(dl.tried) == 0 && dl.purpose != ForSilence && dl.attempts%2 == 1
-	if overdue && (dl.attempts == 5 || d.Budget.Spend(priority, 1, 0, now)) {
+	mayHaveMoved := dl.attempts > 5 && dl.purpose == ForData && len(dl.tried) > 0 && !dl.retry.crowded && !dl.sparesCrowd()
+	if (overdue || mayHaveMoved) && (dl.attempts == 5 || d.Budget.Spend(priority, 1, 0, now)) {
 		d.ask(dl, now)
 	}
 	if overdue && dl.purpose == ForData {
