@@ -93,18 +93,21 @@ func (all Keepers) counts(k Keeper) bool {
 // Confirmed returns the Head up to which a restore would lose no change. With no keeper there is nothing to wait for.
 //
 // An old database waits only for the keepers that it knows of, and for those that their ledgers tell of.
-// So a later one counts once an earlier one has stored its beginning.
+// So a later one counts once an earlier one has stored its beginning. A ledger that may be lost with the database tells only of the first.
 func (all Keepers) Confirmed() (head int64) {
 	if len(all) == 0 {
 		return math.MaxInt64
 	}
-	told := all[0].Since
+	told, counted := all[0].Since, false
 	for _, k := range all {
-		if k.Since > told {
-			break
-		}
-		if told = max(told, k.Stored); all.counts(k) {
-			head = max(head, k.Stored)
+		switch {
+		case k.Since > told:
+			return head
+		case all.counts(k):
+			head, counted = max(head, k.Stored), true
+			told = max(all[0].Since, head)
+		case !counted:
+			told = max(told, k.Stored)
 		}
 	}
 	return head

@@ -159,6 +159,7 @@ func TestWhoseCopyConfirmsAChange(t *testing.T) {
 		"any one elsewhere":                  {[]Ledger{{Stored: 5}, {Stored: 9}}, 9},
 		"not one beside the database":        {[]Ledger{{Stored: 9, BesideDatabase: true}, {Stored: 5}}, 5},
 		"not one that no other tells of":     {[]Ledger{{Since: 1, Stored: 5}, {Since: 6, Stored: 9}}, 5},
+		"not one known only to a local one":  {[]Ledger{{Since: 1, Stored: 9, BesideDatabase: true}, {Since: 4, Stored: 5}, {Since: 6, Stored: 9}}, 5},
 		"one that is told of at second hand": {[]Ledger{{Since: 1, Stored: 5, BesideDatabase: true}, {Since: 4, Stored: 7}, {Since: 6, Stored: 9}}, 9},
 	} {
 		var keepers Keepers
