@@ -407,3 +407,24 @@ func TestThePolicyNamesARevokedLighthouse(t *testing.T) {
 		t.Errorf("it names %v", p.RevokedLighthouses)
 	}
 }
+
+func TestADemotionCoversCertificatesThatAreNotOnRecord(t *testing.T) {
+	onEachDatabase(t, func(t *testing.T, r *rig) {
+		north, token := r.lighthouse(), r.token("--uses", "9")
+		sign := func(flags ...string) string { return r.signOffRecord(r.applicant(token), asDesk(flags...)...) }
+		admin, guest := certIn(t, sign("--groups", "admin,guest")), certIn(t, sign("--groups", "guest"))
+		namesake := certIn(t, sign("--groups", "admin", "--networks", "10.42.0.9/16"))
+		r.put("desk.crt", sign("--groups", "admin"))
+		r.run("groups", "desk", "guest")
+		north.await("refusing the earlier key", func() bool { return !north.admits(admin) })
+		if !north.admits(guest) || !north.admits(namesake) {
+			t.Error("a certificate within the grant is refused, or another machine's")
+		}
+		r.sign(asDesk("--groups", "gpu", "--out-crt", r.file("next.crt"), "--out-key", r.file("next.key"))...)
+		promoted := certIn(t, read(t, r.file("next.crt")))
+		north.await("admitting a new key with other groups", func() bool { return north.admits(promoted) })
+		if north.admits(admin) {
+			t.Error("the earlier key is back")
+		}
+	})
+}

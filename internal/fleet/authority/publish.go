@@ -90,6 +90,9 @@ func compose(tx *store.Tx, trust *store.Trust, authorities []config.HostPort, no
 	if p.Expelled, p.Successors, err = tx.Expulsions(trust); err != nil {
 		return p, err
 	}
+	if p.Grants, err = tx.Grants(); err != nil {
+		return p, err
+	}
 	p.Blocklist, err = tx.PolicyBlocklist(now)
 	return p, err
 }

@@ -43,10 +43,13 @@ func indexExpulsions(all []Expulsion) expulsions {
 	return index
 }
 
-// Expels reports whether a certificate of the fleet's own CAs is a revoked machine's.
+// Expels reports whether a certificate of the fleet's own CAs is a revoked machine's, or has a group that its machine has lost.
 func (s *Signed) Expels(c cert.Certificate) bool {
-	if len(s.Expelled) == 0 || !slices.Contains(s.Lineage, c.Issuer()) {
+	if !slices.Contains(s.Lineage, c.Issuer()) {
 		return false
+	}
+	if s.Grants.exceededBy(c) {
+		return true
 	}
 	key, found := hex.EncodeToString(c.PublicKey()), s.expulsions.byName[c.Name()]
 	for _, n := range c.Networks() {

@@ -7,3 +7,5 @@ INSERT INTO rounds VALUES (0, '{}');
 CREATE TABLE ledgers (host TEXT PRIMARY KEY REFERENCES hosts ON DELETE CASCADE, body TEXT NOT NULL);
 -- The names and addresses that have been revoked since the database was last known to have all of their keys, with Unix nanoseconds.
 CREATE TABLE revoking (host BYTEA PRIMARY KEY, revoked_at BIGINT NOT NULL);
+-- Each policy has the latest of the hosts whose groups have been set.
+CREATE INDEX hosts_with_grant ON hosts (seq) WHERE body LIKE '%"grant":%';

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"slices"
+
+	"laneway/internal/fleet/policy"
+)
+
+// maxGrants keeps them to about 100 KB of a policy.
+const maxGrants = 1000
+
+// Grants returns a policy's. Each has every group that any key of its machine may have, so it refuses no sound certificate on record.
+func (tx *Tx) Grants() (policy.Grants, error) {
+	keys, err := bodies[Host](tx, `WITH granted AS (SELECT id FROM hosts WHERE body LIKE '%"grant":%' ORDER BY seq DESC LIMIT $1)
+		SELECT body FROM hosts WHERE id IN (
+		SELECT b.host FROM granted JOIN addresses a ON a.host = granted.id JOIN addresses b ON b.address = a.address) ORDER BY id`, maxGrants)
+	var granted []Machine
+	merged := map[Machine]policy.Grant{}
+	for _, h := range slices.DeleteFunc(keys, func(h *Host) bool { return h.ShutOut() || h.Ephemeral() }) {
+		g := merged[h.Machine()]
+		if h.Grant != nil {
+			if g.At == 0 {
+				granted = append(granted, h.Machine())
+			}
+			g.Groups, g.At = append(g.Groups, h.Grant.Groups...), max(g.At, h.Grant.Changed.Unix())
+		}
+		for _, i := range h.Issued {
+			if !h.blocks(i) {
+				g.Groups = append(g.Groups, i.Groups...)
+			}
+		}
+		merged[h.Machine()] = g
+	}
+	all := policy.Grants{}
+	for _, m := range granted {
+		g := merged[m]
+		slices.Sort(g.Groups)
+		g.Name, g.Groups = m.Name, slices.Compact(g.Groups)
+		all[m.Addr] = append(all[m.Addr], g)
+	}
+	return all, err
+}
