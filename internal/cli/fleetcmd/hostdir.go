@@ -141,14 +141,33 @@ func (d *hostDir) edit(path string, text []byte, pem string) ([]byte, error) {
 		if isWholeExport(text) {
 			top.dropExported()
 		}
-		if isExported(text) && !d.adopted() { // it is for an earlier key
-			top.find("pki").remove("ca", "cert")
+		if isExported(text) {
+			top.find("pki").remove(d.needlessCredentials()...)
 		}
 		if path == d.file(memberFile) {
 			top.pinPolicy(pem)
 		}
 	})
 	return exportHeader.ReplaceAllLiteral(edited, []byte(keptHeader)), err
+}
+
+// needlessCredentials returns the keys under pki that an export must give up, as they would hide the host's own files.
+func (d *hostDir) needlessCredentials() []string {
+	if !d.adopted() { // the export is for an earlier key
+		return []string{"ca", "cert"}
+	}
+	f, err := withoutExports(d.files).LoadPart()
+	if err != nil {
+		return nil
+	}
+	own, _ := pki.Read(f.Config.PKI) // the export makes up for what cannot be read
+	switch {
+	case pki.EncodeCerts(pki.ByVersion(own.Certs)...) == pki.EncodeCerts(pki.ByVersion(d.own.Certs)...):
+		return []string{"ca", "cert"}
+	case len(own.CAs) > 0: // the policy adds the fleet's, and takes away the retired ones
+		return []string{"ca"}
+	}
+	return nil
 }
 
 // follows reports whether the host has joined the fleet with that key before.

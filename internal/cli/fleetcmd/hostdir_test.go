@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/pki"
 )
 
@@ -46,6 +47,54 @@ func TestJoinKeepsOnlyTheCredentialsOfAnExport(t *testing.T) {
 			h.join(r.token("--name", "old"))
 		})
 	}
+}
+
+func TestAfterAJoinAnExportHidesNoCAFile(t *testing.T) {
+	t.Parallel()
+	r, partner := newRig(t).serve(), read(t, newRig(t).file("ca.crt"))
+	retired, hosts := read(t, r.file("ca.crt")), map[string]*host{}
+	for i, name := range []string{"own", "lost", "none"} {
+		h := r.newHost()
+		r.sign("--name", name, "--networks", fmt.Sprintf("10.42.0.%d/16", i+2), "--out-crt", r.file(name+".crt"), "--out-key", h.file("host.key"))
+		write(t, h.file(configFile), fmt.Sprintf("pki: {cert: %s, key: %s}", r.file(name+".crt"), h.file("host.key")))
+		write(t, h.file("ca.yml"), "pki: {ca: "+write(t, h.file("ca.crt"), retired+partner)+"}")
+		hosts[name] = h
+	}
+	r.rotate()
+	for name, h := range hosts {
+		h.takeExport(name, "--config", h.dir)
+	}
+	check(t, os.Remove(hosts["lost"].file("ca.crt")))
+	check(t, os.Remove(hosts["none"].file("ca.yml")))
+	for name, h := range hosts {
+		if _, _, id := h.join(r.token()).InForce(); !h.admits(h.cert()) || len(id.CAs()) != 2 {
+			t.Errorf("%s trusts %v", name, id.CAs())
+		}
+	}
+	h := hosts["own"]
+	write(t, h.file("ca.crt"), retired)
+	check(t, h.load())
+	if _, _, id := h.InForce(); !h.admits(h.cert()) || len(id.CAs()) != 1 {
+		t.Errorf("with only a retired CA in its file, the host trusts %d", len(id.CAs()))
+	}
+}
+
+func TestAfterAJoinAnExportHidesNoCertificateFile(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	h := r.newHost()
+	r.sign("--name", "old", "--networks", "10.42.0.2/16", "--out-crt", r.file("old.crt"), "--out-key", h.file("host.key"))
+	own := write(t, h.file("host.crt"), read(t, r.file("old.crt")))
+	write(t, h.file(configFile), fmt.Sprintf("pki: {ca: %s, cert: %s, key: %s}", r.file("ca.crt"), own, h.file("host.key")))
+	hidden := func() error {
+		if h.takeExport("old"); h.join(r.token()).own.PKI.Cert != own {
+			return fmt.Errorf("%s is not read", own)
+		}
+		return nil
+	}
+	check(t, hidden())
+	r.run("groups", "old", "render")
+	knownbug.Always(t, "kept-export-hides-own-files", hidden())
 }
 
 func TestJoinSpendsNoTokenOnFilesThatWouldNotWork(t *testing.T) {

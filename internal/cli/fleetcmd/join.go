@@ -36,7 +36,7 @@ func Join() *cobra.Command {
 configuration. The daemon then renews its certificate, and takes revocations and shared rules, by itself.
 
 If the directory has a configuration already, the host keeps that, with its name, address and groups,
-and gets only fleet.policy, in fleet.yml. Of a file from 'laneway fleet export' it keeps the credentials.
+and gets only fleet.policy, in fleet.yml. Of a file from 'laneway fleet export' it keeps the credentials that the host lacks.
 Running this again does no harm, and uses the token once.
 
 The token comes from 'laneway fleet token'. Other users can see a command's arguments, so on a shared
