@@ -3,6 +3,7 @@ package fleetcmd
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -33,7 +34,7 @@ It holds no private key. Once the fleet has had a second CA, its CAs replace the
 
 The file allows for these settings of the host's own: other CAs in pki.ca, rules with ca_sha, listen.port,
 relay.use_relays, fleet.shared_rules and firewall.default_local_cidr_any. A host that has joined reports them.
-For another, give them once with --config.`,
+For another, give them once with --config. A file that its pki.ca names must be beside it.`,
 		Example: "  laneway fleet export old-1 >fleet.yml && scp fleet.yml old-1:/etc/nebula/",
 		Args:    arguments(0, 1, "one host's name or overlay address at most"),
 		RunE:    onFleet(o.run),
@@ -146,7 +147,11 @@ func readOwn(path string, p *policy.Signed) (*policy.Own, error) {
 	if err != nil {
 		return nil, err
 	}
-	m, err := pki.Read(config.PKI{CA: f.Config.PKI.CA}) // which goes on to fail for want of a certificate
+	ca, err := copiedCA(f, path)
+	if err != nil {
+		return nil, err
+	}
+	m, err := pki.Read(config.PKI{CA: ca}) // which goes on to fail for want of a certificate
 	if f.Config.PKI.CA != "" && len(m.CAs) == 0 {
 		return nil, f.Locate(err)
 	}
@@ -154,4 +159,26 @@ func readOwn(path string, p *policy.Signed) (*policy.Own, error) {
 		return nil, f.Problem("pki.ca", "%q is not a CA", m.CAs[i].Name())
 	}
 	return p.OwnOf(f.Config, m.CAs), nil
+}
+
+// copiedCA returns pki.ca for the copy at path. What this machine has at one of the host's paths is another file.
+func copiedCA(f *config.File, path string) (string, error) {
+	ca, dir := f.Config.PKI.CA, path
+	if ca == "" || config.IsInlinePEM(ca) {
+		return ca, nil
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", err
+	}
+	if !info.IsDir() {
+		dir = filepath.Dir(path)
+	}
+	switch {
+	case filepath.IsLocal(ca):
+		return filepath.Join(dir, ca), nil
+	case samePlace(filepath.Dir(ca), dir):
+		return ca, nil
+	}
+	return "", f.Problem("pki.ca", "names a file that is not part of the copy: put the host's in %s, and give only its name here", dir)
 }

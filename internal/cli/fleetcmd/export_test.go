@@ -105,6 +105,22 @@ func TestAnExportLeavesAHostItsOtherCAs(t *testing.T) {
 	r.run("export", "--force")
 }
 
+func TestAnExportTakesNoCAFromTheAuthoritysMachine(t *testing.T) {
+	t.Parallel()
+	r, elsewhere := newRig(t).serve(), newRig(t).file("ca.crt")
+	r.init("old")
+	copied := r.newHost()
+	own := write(t, copied.file(configFile), "pki: {ca: "+elsewhere+"}")
+	for _, path := range []string{own, copied.dir} {
+		r.refuses("config.yml:1: pki.ca: .*not part of the copy", "export", "old", "--config", path)
+	}
+	write(t, own, "pki: {ca: partner.crt}")
+	write(t, copied.file("partner.crt"), read(t, elsewhere))
+	if _, m := r.fromInit("old").takeExport("old", "--config", own); !pki.Among(m.CAs, certIn(t, read(t, elsewhere))) {
+		t.Errorf("the host trusts %v", m.CAs)
+	}
+}
+
 func TestNoHostIsCalledCoveredThatMayRunWithoutTheFleet(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).serve()
