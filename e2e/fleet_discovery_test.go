@@ -240,8 +240,11 @@ func TestDiscoveryByDNSOnALighthouse(t *testing.T) {
 		old, dual := s.add("Old", "1.6.1", lab.DaemonOptions{}), s.add("dual", ours, lab.DaemonOptions{Cert: onlyV2})
 		old.reach(lighthouse, patience)
 		dual.reach(lighthouse, patience)
+		unknown := "NXDOMAIN"
 		if version == ours {
 			lighthouse.status() // a tunnel carries packets an instant before its name is recorded, and this waits for that
+			// So soon after the start, a host may have yet to report.
+			unknown = "SERVFAIL"
 		}
 
 		var conn net.Conn
@@ -259,7 +262,7 @@ func TestDiscoveryByDNSOnALighthouse(t *testing.T) {
 			{"dual.", dns.TypeA, dual.Host.Overlay.String()},
 			{"dual.", dns.TypeAAAA, dual.Host.Overlay6.String()},
 			{"old.", dns.TypeAAAA, "NOERROR"},
-			{"nobody.", dns.TypeA, "NXDOMAIN"},
+			{"nobody.", dns.TypeA, unknown},
 		} {
 			reply, _, err := new(dns.Client).ExchangeWithConn(new(dns.Msg).SetQuestion(c.name, c.kind), &dns.Conn{Conn: conn})
 			check(t, err)

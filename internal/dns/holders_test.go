@@ -1,7 +1,6 @@
 package dns
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/miekg/dns"
 	"github.com/slackhq/nebula/cert"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/pki/pkitest"
@@ -185,9 +183,7 @@ func TestTheParentOfANameExists(t *testing.T) {
 func TestALighthouseWithANewDiskDeniesNoHost(t *testing.T) {
 	s := start(t, serving())
 	s.Recall(statedir.Dir(t.TempDir()), mono.Now())
-	var symptom error
-	if ask(t, s, "files.", dns.TypeA) == "NXDOMAIN" {
-		symptom = errors.New("it denies a host that has had no time to connect")
-	}
-	knownbug.Always(t, "restarted-lighthouse-denies-live-hosts", symptom)
+	wantA(t, s, "files.", "SERVFAIL")
+	s.Recall(statedir.Dir(t.TempDir()), mono.Now().Add(-learnTime))
+	wantA(t, s, "files.", "NXDOMAIN")
 }

@@ -24,19 +24,17 @@ type stored struct {
 }
 
 // Recall is for a lighthouse that inherits nothing, after SetHost. It takes the names that Store left. Hosts may have
-// come since, so for a while it denies no name that it has not heard of, unless dir shows that this is its first run.
+// come since, so for a while it denies no name that it has not heard of. That holds with no file too:
+// it may have taken a Nebula's place, or have a new disk.
 func (s *Server) Recall(dir statedir.Dir, now mono.Time) {
 	data, err := dir.Read(namesFile)
 	if err == nil {
 		err = s.restore(data, now, time.Now())
 	}
-	missing := errors.Is(err, fs.ErrNotExist)
-	if err != nil && !missing {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.log.Warn("The hosts' names are forgotten until they connect", "error", err)
 	}
-	if !missing || dir == statedir.None {
-		s.LearnFor(learnTime, now)
-	}
+	s.LearnFor(learnTime, now)
 }
 
 func (s *Server) restore(data []byte, now mono.Time, wall time.Time) error {

@@ -44,7 +44,6 @@ func (z *zone) setSelf(id *pki.Identity, suffix string) {
 	defer z.mu.Unlock()
 	if z.self == nil {
 		z.names, z.addrs, z.parents = claims[string]{}, claims[netip.Addr]{}, map[string]int{}
-		z.changes++ // even an empty file tells the next run that it is not the first
 	} else if z.self.Trust().BlocklistDigest != id.Trust().BlocklistDigest {
 		z.endBlocked(id, mono.Now())
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** Names were only in memory, and "not heard of" was answered as "does not exist".
 
-**Fix** (`dns/store.go`). The names are kept in the state directory, with their certificates, and judged afresh at each query. For 2 minutes after a restart, or any start with no state directory, a name with no record gets SERVFAIL. An upgrade hands on what is left of that time.
+**Fix** (`dns/store.go`). The names are kept in the state directory, with their certificates, and judged afresh at each query. For 2 minutes after any start, a name with no record gets SERVFAIL. An upgrade hands on what is left of that time.
 
 | Not chosen | Why |
 |---|---|
@@ -15,7 +15,8 @@
 
 **Cost.** The file is rewritten when names change, at most every 2 s and at 100 kB/s. A mistyped name gets SERVFAIL for those 2 minutes.
 
-**Open.** An empty state directory is taken for a network's first start, at which an unknown name gets NXDOMAIN, as from Nebula (`TestDiscoveryByDNSOnALighthouse`). A lighthouse that is added or rebuilt looks the same.
-A host that is not in the file, and reports less often than every 2 minutes, is also denied until it does.
+**A wrong turn.** The first fix took an empty state directory for a new network, and said NXDOMAIN at once, as Nebula does. Another tester, a model, showed that a lighthouse which replaces a Nebula or 0.2.0 looks the same, and denied running hosts for 59 s (`v4-migrated-lighthouse-denies-live-hosts`). `TestDiscoveryByDNSOnALighthouse` had asked for that NXDOMAIN, and now asks it only of Nebula.
 
-**Tests.** `TestARestartedLighthouseDeniesNoHost`, `TestStoredNamesAgeOnlyOnceTheirHostsHaveLeft` and `FuzzStoredNames`. `TestALighthouseWithANewDiskDeniesNoHost` is an expected failure.
+**Limit.** A host that is not in the file, and reports less often than every 2 minutes, is denied until it does.
+
+**Tests.** `TestARestartedLighthouseDeniesNoHost`, `TestStoredNamesAgeOnlyOnceTheirHostsHaveLeft`, `TestALighthouseWithANewDiskDeniesNoHost` and `FuzzStoredNames`.
