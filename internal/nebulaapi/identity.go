@@ -49,15 +49,33 @@ func holder(ctx context.Context, host Host, address string) (cert.Certificate, e
 		return nil, err
 	}
 	senders, err := host.Senders(ctx, addr)
-	if i := slices.IndexFunc(senders, func(c cert.Certificate) bool { return !sameHolder(c, t.Cert) }); i >= 0 {
-		return nil, fmt.Errorf("%s %w, %q and %q: blocklist the one that should not have it", addr, errTwoHolders, t.Cert.Name(), senders[i].Name())
+	if err != nil {
+		return nil, err
 	}
-	return t.Cert, err
+	other := rivalOf(t.Cert, senders)
+	if other == nil {
+		return t.Cert, nil
+	}
+	senders = append(senders, t.Cert)
+	for _, c := range senders {
+		if rivalOf(c, senders) == nil {
+			return c, nil
+		}
+	}
+	return nil, fmt.Errorf("%s %w, %q in the groups %q and %q in %q: if that lasts, blocklist the one that should not have it",
+		addr, errTwoHolders, t.Cert.Name(), t.Cert.Groups(), other.Name(), other.Groups())
 }
 
-// sameHolder is true of one machine's certificates, and of two that differ in nothing that a program would authorise by.
-func sameHolder(a, b cert.Certificate) bool {
-	return bytes.Equal(a.PublicKey(), b.PublicKey()) || a.Name() == b.Name() && a.Issuer() == b.Issuer() && slices.Equal(a.Groups(), b.Groups())
+// rivalOf returns a sender that c cannot stand for, or nil. It can for those with its key, and for those to
+// which it gives no name, CA or group that they lack.
+func rivalOf(c cert.Certificate, senders []cert.Certificate) cert.Certificate {
+	for _, s := range senders {
+		lacksGroup := slices.ContainsFunc(c.Groups(), func(g string) bool { return !slices.Contains(s.Groups(), g) })
+		if !bytes.Equal(c.PublicKey(), s.PublicKey()) && (c.Name() != s.Name() || c.Issuer() != s.Issuer() || lacksGroup) {
+			return s
+		}
+	}
+	return nil
 }
 
 // view is one way to show a certificate.
