@@ -144,6 +144,7 @@ func TestLanesDoNotLeaveASoundNextHopForALossyOne(t *testing.T) {
 	a.reach(b, patience)
 	defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes).finish()
 	kernels := leaveKernelsHop(a)
+	time.Sleep(failoverLimit) // the share leaves out what the dead hop drops, so it shows only that one lane has left
 	a.killHop(kernelsHop + " numgen inc mod 200 == 199")
 	time.Sleep(8 * time.Second)
 	if sent, _ := a.secondShare(); math.Abs(sent-kernels) < 0.9 {

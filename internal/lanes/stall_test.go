@@ -13,17 +13,11 @@ import (
 	"laneway/internal/sim"
 )
 
-// stall starts some flows, and holds up all that a's first lane sends for a span, as a core that is taken away does. It expects that lane to be moved, and returns an error if anything was late.
-func (s scene) stall(span time.Duration) error {
-	s.Helper()
-	s.start()
-	s.w.Run(second)
-	s.steady(s.a, s.b, 8, ms)
-	s.w.Run(2*second + time.Duration(s.w.Rand.Int64N(int64(path.ReportInterval))))
-	port := s.status().Lanes[0].LocalPort
+// holdUp runs for a span, and only then delivers what a has sent from some ports.
+func (s scene) holdUp(span time.Duration, from func(port uint16) bool) {
 	var held []sim.Datagram
 	s.w.Net.Tap = func(d sim.Datagram) bool {
-		if d.From.Addr() != s.a.Public || d.From.Port() != port {
+		if d.From.Addr() != s.a.Public || !from(d.From.Port()) {
 			return true
 		}
 		held = append(held, d)
@@ -34,6 +28,17 @@ func (s scene) stall(span time.Duration) error {
 	for _, d := range held {
 		s.w.Net.Send(d)
 	}
+}
+
+// stall starts some flows, and holds up all that a's first lane sends for a span, as a core that is taken away does. It expects that lane to be moved, and returns an error if anything was late.
+func (s scene) stall(span time.Duration) error {
+	s.Helper()
+	s.start()
+	s.w.Run(second)
+	s.steady(s.a, s.b, 8, ms)
+	s.w.Run(2*second + time.Duration(s.w.Rand.Int64N(int64(path.ReportInterval))))
+	port := s.status().Lanes[0].LocalPort
+	s.holdUp(span, func(from uint16) bool { return from == port })
 	if !slices.ContainsFunc(s.status().Moves, func(m lanes.Move) bool { return m.Reason == string(path.Silent) }) {
 		s.Errorf("the lane did not leave its path: %+v", s.status().Moves)
 	}

@@ -140,8 +140,6 @@ func (sv *survey) scheduled(now mono.Time) (lanes []schedule.Lane) {
 		if l.droppedAt.Sub(sv.manager.Held).Abs() < stallLoss { // the peer's socket overflowed while it was stalled, and more lanes would not help
 			described.Dropped = 0
 		}
-		// A lane that loses much has little to fear, and an overloaded host no room for the probes.
-		described.Careful = l.load.Careful && l.loss() < 2*path.FairLoss && !sv.delay.overloaded()
 		lanes = append(lanes, described)
 		lanes[len(lanes)-1].Striped = sv.demand.striping.wanted && (l.load.Bulk == 0 || sv.demand.striping.active)
 	}
@@ -155,7 +153,7 @@ func (l *lane) scheduled(flows float64, now mono.Time) schedule.Lane {
 	full := l.isFull(now)
 	s := schedule.Lane{
 		Path: l.path, Flows: flows, Goodput: l.txRate * (1 - l.loss()), Full: full, Policed: full && !l.isQueued(now),
-		Eased: now.Sub(l.full), Dropped: l.droppedAt,
+		Eased: now.Sub(l.full), Dropped: l.droppedAt, Careful: l.load.Careful,
 	}
 	window := l.Window()
 	if !window.Active(now) {

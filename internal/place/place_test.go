@@ -253,3 +253,17 @@ func TestOnlyARushOnALongPathTurnsHeavyAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryKindOfSlowUnrepairedFlowMakesItsLaneCareful(t *testing.T) {
+	for name, f := range map[string]flow{"light": {packets: 1, size: 20}, "chatty": {packets: 3, size: 60}, "heavy": {packets: 1, size: 400}} {
+		for _, f.unrepaired = range []bool{false, true} {
+			f := f
+			tn := newTunnel(usable(1), &f)
+			tn.SetHeldBack(true)
+			tn.run(time.Second)
+			if got := tn.Loads(nil, tn.now)[f.lane].Careful; got != f.unrepaired {
+				t.Errorf("%s, unrepaired %t: careful is %t", name, f.unrepaired, got)
+			}
+		}
+	}
+}

@@ -76,6 +76,8 @@ type Placer struct {
 	skew     skew
 	// lightBytes is added to as each light flow is reviewed.
 	lightBytes atomic.Uint64
+	// carefulOnBase is when a light flow whose losses nothing repairs was last left on the base, and carefulShared when one was dealt out.
+	carefulOnBase, carefulShared atomic.Int64
 	// rushed counts the flows begun since rushStart. Races only blur the count.
 	rushStart, rushAt atomic.Int64
 	rushed            atomic.Int32
@@ -158,10 +160,22 @@ func (p *Placer) Loads(dst []Load, now mono.Time) []Load {
 	p.tally(now)
 	for lane, load := range p.loads {
 		load.Awaited = p.awaited[lane] > max(0, now.Add(-absent))
+		load.Careful = load.Careful || p.carefulLight(lane) > max(0, now.Add(-absent))
 		dst = append(dst, load)
 	}
 	p.addStripes(dst[len(dst)-len(p.loads):])
 	return dst
+}
+
+// carefulLight returns when a lane may last have had a light flow whose losses nothing repairs.
+func (p *Placer) carefulLight(lane int) mono.Time {
+	switch {
+	case lane == Base:
+		return mono.Time(p.carefulOnBase.Load())
+	case p.usable(lane) && p.lanes[lane].Light:
+		return mono.Time(p.carefulShared.Load())
+	}
+	return 0
 }
 
 // LightBytes returns about how much the light flows have sent.
@@ -226,6 +240,11 @@ func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 			lane = p.placeLight(f)
 		}
 		lane = cmp.Or(p.openingLane(f, now), lane)
+		if careful := f.unrepaired && f.established(now); careful && lane == Base {
+			p.carefulOnBase.Store(int64(now))
+		} else if careful {
+			p.carefulShared.Store(int64(now))
+		}
 	}
 	f.bytes, f.packets, f.calls, f.bulk, f.since, f.due = 0, 0, 0, false, now, now.Add(period)
 	f.unrepaired = false
@@ -355,6 +374,7 @@ func (p *Placer) charge(m *member, sign int) {
 		return
 	}
 	load := &p.loads[m.lane]
+	load.Careful = load.Careful || sign > 0 && m.careful() // until the next tally
 	if m.chatty {
 		load.Chatty += sign
 		return
@@ -365,7 +385,6 @@ func (p *Placer) charge(m *member, sign int) {
 	if m.fast {
 		load.Fast += sign
 	}
-	load.Careful = load.Careful || sign > 0 && m.careful() // until the next tally
 	load.Bulk += sign
 	load.Weight += float64(sign) * m.weight
 }

@@ -94,7 +94,8 @@ type Scheduler struct {
 	byPath        map[*path.Path]*candidate
 	trains        []train
 	trials        trials
-	vetting       vetting
+	// The base has a vetting of its own, as it moves for another reason.
+	vetting, baseVetting vetting
 	// rtt and fastest are the rtt and prior of the last model, and site is the one at that round trip.
 	site    *site
 	rtt     time.Duration
@@ -165,6 +166,8 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 		}
 	}
 	spare, ready := s.spares(stale, now)
+	s.vetting.compare(m, s.failed)
+	s.baseVetting.compare(m, s.failed)
 	turn := s.takeTurn(m)
 	if plan.Moves, plan.Validate = s.moves(m, ready, turn); len(plan.Moves) > 0 {
 		plan.Relieved = slices.DeleteFunc(slices.Clone(m.loaded), func(i int) bool { return !s.relieves(plan.Moves, lanes, i) })
@@ -205,7 +208,7 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 			plan.Validate = append(plan.Validate, c.Path)
 		}
 	}
-	if c := s.quickest(m, spare); c != nil && (!slices.Contains(ready, c) || !c.Proved(now)) {
+	if c := s.vettedForBase(m, spare); c != nil && (!slices.Contains(ready, c) || !c.Proved(now)) {
 		wanted = append(wanted, c)
 		if c.Validated <= stale || slices.Contains(ready, c) { // or else it awaits only its probation
 			plan.ForBase = c.Path

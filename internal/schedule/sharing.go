@@ -93,8 +93,10 @@ func (s *Scheduler) Probation(now mono.Time) (paths []*path.Path) {
 			paths, s.asked = append(paths, c.Path), now
 		}
 	}
-	if s.vetting.underWay(now) && !slices.Contains(paths, s.vetting.Path) {
-		paths, s.asked = append(paths, s.vetting.Path), now
+	for _, p := range append(s.vetting.paths(now), s.baseVetting.paths(now)...) {
+		if !slices.Contains(paths, p) {
+			paths, s.asked = append(paths, p), now
+		}
 	}
 	return paths
 }

@@ -68,3 +68,27 @@ So this can still fail CI.
 
 **Tests.** `TestSlowFlowsLaneMovesByChoiceOnlyToAPathThatDoesNotFlap` failed 30 seeds of 30 before. It passes its own three, and 28 of those: in the other two the flow left for the base, and lost nothing.
 `TestOnlyUnrepairedFlowsThatMayBeSlowTakeNoRisk` holds the other two fixes. `TestNoSlowFlowLandsOnAPathThatHasLongBeenLossy` is still an expected failure. No other model has tried to break these fixes.
+
+## Flows that the vetting missed
+
+A model read the records of chaos runs that had passed. In one, a lane "tried another path" twice in 0.23 s, the second time onto a path that had lost 30% for over a second, and a slow flow lost 15%.
+No vetting is that quick. The log does not say which of these let it through, so all are closed:
+
+| Not vetted | Now |
+|---|---|
+| A lane that was losing 10%, as any may in a transfer's slow start | Vetted |
+| Any lane of an overloaded host | Vetted. Its probes are sparse then, so such a lane may not move by choice until the overload ends. Failover does not wait |
+| A lane whose slow flow has small packets, or is light | Vetted |
+| The base, as it takes a quicker path with every light flow | Vetted, while a light flow that is not TCP is on it |
+
+| 384 simulated faults, lossy or flapping, on 32 seeds | Landings after 1 s | Flows over the checker's limit that met the fault | Lost in all |
+|---|---|---|---|
+| Before | 3 | 0 | 74,353 |
+| Light flows and the base alone | 6 | 2 | 72,812 |
+| **All** | 2 | 0 | 73,975 |
+
+These counts are chance, so **that scene shows no gain**. The two that are left were changes of lane, and a failover's probes still leave at once, so the bug stays open.
+
+**Cost.** Light UDP leaves a queue on the base's path half a second later.
+
+**Tests.** `TestBaseWithASlowFlowTakesOnlyAQuickerPathThatDoesNotFlap` and `TestEveryKindOfSlowUnrepairedFlowMakesItsLaneCareful`. The first two rows have no test of their own.
