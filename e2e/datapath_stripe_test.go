@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"laneway/internal/api"
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
 )
@@ -53,4 +55,17 @@ func TestOneTransferIsStripedOverTwoLinks(t *testing.T) {
 	a, b := linked{a: onOwnSubnets(twoLinks), b: onOwnSubnets(twoLinks), settingsA: stripe, settingsB: stripe}.start(t)
 	defer bothWays(a, b, oneTransfer).finish()
 	a.awaitShare(0.35, 0.65)
+}
+
+func TestOneConnectionThatFillsASlowPathIsNamed(t *testing.T) {
+	t.Parallel()
+	_, a, b := newPair(t, lab.Options{Path: lab.Path{Rate: 10 * lab.Mbit, Queue: 20 * time.Millisecond}}, ours, ours)
+	a.reach(b, patience)
+	defer startLoad(t, a.v4(), b.v4(), oneTransfer, traffic.UDPOptions{}).finish()
+	time.Sleep(8 * time.Second)
+	var symptom error
+	if shown := a.command(0, "status", "host1"); !strings.Contains(shown, "lanes.stripe") {
+		symptom = errors.New(shown)
+	}
+	knownbug.Sometimes(t, "slow-full-path-is-not-named", symptom)
 }

@@ -437,3 +437,41 @@ The model that restored them wrote this, and no other has read the changes.
 |---|---|
 | `TestTuningOneJobOnManyLanes` | It runs the manual's command again. That had called a daemon stuck after 3 s, though the key was in force. By reading, a reload then waits for the disk and the kernel's rtnl lock. The daemon now acknowledges the request, and the command waits 30 s more for one that has. `TestASlowReloadIsNotTakenForAFrozenDaemon` holds that. The overload itself was not repeated |
 | `TestTransferResumesInTimeAfterALongerOutage` | Its expected failure must show between Laneways again, and did on 20 seeds of 20. **The bug is not mended, and the timing changed:** the outage of 9.5 s is stretched until TCP's last retry is 2.6 s old, as a window puts that retry off |
+
+## What 0.2.0 had loosened
+
+A model that wrote none of these changes read each, and ran the old form where the table says so.
+
+| Test | Old form | Judgement |
+|---|---|---|
+| The two in `sim/stripe_test.go`, and the reload in `TestTuningOneJobOnManyLanes` | Already restored | `TestTransfersKeepToOneLaneWhereStripingGainsNothing` passes 30 seeds |
+| `TestTransferResumesInTimeAfterALongerOutage` | Already restored | As strict. Its bug showed on 30 seeds of 30 |
+| `TestTuningOneJobOnManyLanes` at 10 Mbit/s | **Fails 2 of 30** | The faster path hid [an open bug](bugs/slow-full-path-is-not-named.md) |
+| `TestASeriesIsTakenAsItsDatagramsWouldBe` with 120 seeds | **Fails on 75 and 99** | The same bytes are delivered, but an Ack's ranges differ. With `Acks.Crowded` off, no seed with streams below 240 differs. So GRO changes only where an early Ack falls, which nothing promises. It stays at 60, and **a redraw can fail it** |
+| `TestNebulaThatGoesBackToItsTunnelAtOnceLosesNothing`, `TestEarlyDataOutlivesTheOldTunnelsStragglers` | **Each loses 5 of 15** | Both are among [the cases that the wire leaves undecided](bugs/closed-tunnel-takes-the-top-rank.md#what-is-left), where a drop keeps the order. Not restored |
+| `TestNeitherSideOfASharedPathStarves` at 70% | **`wan/late` has 65%** | A share of speed, and none of the five promises. Not restored |
+| That, and `TestAPathIsFilledWithoutFloodingIt`, on seed 1 alone | **`crowd` drops 9.6%**, against 6. The rest meet today's limits | The same |
+| `TestDownloadThroughANATNeverMissesAPath` | Seeds 1 to 30 pass | It could not fail |
+| The three of `1a97fad0` | Not run | Expected failures became assertions on a status that says what it does not know. Data that is cut off both ways may now count as unconfirmed, and not as lost |
+| The waits of 6 ms after a drain, 2 ms at a gap and 15 s for a join | Not run | Each follows a wait that the design added |
+| The calls to a relay that is down, the 8 look-ups, the narrow dial, the verdict with windows off, and a stream's lifetime | Not run | Each follows a change of design, and guards none of the five promises |
+
+Of the simulated tests that had failed on other seeds, `TestStallsTakeNoMoreNATSessions` and `TestOverloadedServerMovesFewNebulaTunnels` pass 30, the latter once at its very limit.
+`TestOverloadedServerIsNoFault` [fails one](bugs/overload-passes-for-a-faulty-path.md).
+
+## From `f53a75df` to `de8e366b`
+
+The same model read each hunk of the tests that removes a line, but only the start of a long replacement. It ran none for this.
+
+| Change | Is it as strict? |
+|---|---|
+| `TestCLIShowsAMixedFleet` | Yes for what status shows. It no longer fails if the base moves for a stall, and any lane's move lifts the check for port 4242, where only the base's should |
+| `TestAnInterruptedListingIsRepeated` | Stricter: every listing must be whole. Its changes stop after 300 ms, so it no longer covers the error for those that never do |
+| `TestFirewallDifferential` | **One more verdict differs from Nebula's**, 250 for 249, as the model now notes served peers as the daemon does. The count is still exact. That packet was not traced |
+| `TestAHostThatNobodyAnswersWaitsAndThenSaysSo`, and the end of the hold in `gossip` | Reversed by design: such a host now admits nobody, which its successor holds |
+| `TestFragmentThatOvertakesItsFirstIsDroppedAfterAMove` | Stricter on order, at the cost of one counted drop |
+| The revocations and the empty ledger in `fleetcmd` | Stricter: they now want refusals |
+| The limit of 10 MiB on a config, and the directory that `nebulaapi` leaves | Changed by design, and still exact |
+| The rest | They follow signatures, or add cases |
+
+The auditor itself changed `TestLanesDoNotLeaveASoundNextHopForALossyOne`, [for this reason](bugs/lanes-move-for-nothing.md#longer-stalls). No other has checked that.

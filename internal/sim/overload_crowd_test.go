@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
 	"laneway/internal/pki/pkitest"
@@ -273,21 +274,33 @@ func TestOverloadedServerIsNoFault(t *testing.T) {
 	for name, nebula := range map[string]bool{"laneway": false, "nebula": true} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, func(s scene) {
-				c := s.crowd(60, func(h *sim.Host, isHub bool) { h.Nebula = nebula && !isHub })
-				c.meet()
-				s.run(8 * second)
-				before := c.rebuilt()
-				c.hub.Machine = &sim.Machine{Cost: 100 * time.Microsecond, Queue: 300 * ms}
-				for _, h := range c.peers {
-					s.AddFlow(c.hub, h, 5*ms, 1200)
-					s.AddFlow(h, c.hub, 10*ms, 100)
-					s.run(ms)
-				}
-				s.run(8 * second)
-				s.want(c.rebuilt()-before <= 1, "%d handshakes and failovers", c.rebuilt()-before)
+				s.check(s.overloadServer(nebula))
 			})
 		})
 	}
+}
+
+func TestOverloadedServerIsNeverAFault(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "overload-passes-for-a-faulty-path", newScene(t, 29).overloadServer(false))
+}
+
+func (s scene) overloadServer(nebula bool) error {
+	c := s.crowd(60, func(h *sim.Host, isHub bool) { h.Nebula = nebula && !isHub })
+	c.meet()
+	s.run(8 * second)
+	before := c.rebuilt()
+	c.hub.Machine = &sim.Machine{Cost: 100 * time.Microsecond, Queue: 300 * ms}
+	for _, h := range c.peers {
+		s.AddFlow(c.hub, h, 5*ms, 1200)
+		s.AddFlow(h, c.hub, 10*ms, 100)
+		s.run(ms)
+	}
+	s.run(8 * second)
+	if n := c.rebuilt() - before; n > 1 {
+		return fmt.Errorf("%d handshakes and failovers", n)
+	}
+	return nil
 }
 
 func TestLossOnEveryPathMovesNothing(t *testing.T) {

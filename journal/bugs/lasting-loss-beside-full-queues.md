@@ -65,3 +65,16 @@ Every leg was later paced as a trial, UDP and frames included, with bursts of th
 
 **That confirms the first trace, but is no fix.** The rate was written in, and a leg with only light flows has no window from which to learn one. As built it caps every lane at 24 Mbit/s.
 Learning the rate was not tried. Nor would pacing help where other hosts fill the queue.
+
+## Is it a regression?
+
+[The sixth check](../closing-check-6.md#lanelab-chaos) saw such misses only with the later build. A model ran its seed 990498171 once with each build, side by side on starved cores, for 70 s with faults of paths and links.
+It counted the scattered losses between Laneway hosts, whether or not the checker would excuse them.
+
+| Build | Lost | Flows that lost over 15% in some 1.4 s | Worst |
+|---|---|---|---|
+| `74acca17` | 2.6% | 20 | 48% |
+| `a7b750fb` | 2.2% | 13 | 38% |
+
+So 0.2.0 loses as much, by one pair of runs. The checker reports the loss only if it falls while the pair has a faulty link or path, which is chance.
+Three runs of `TestPromisesHoldInChaos` that passed had 2 to 6 such flows each, a failover's own losses included. The queues that overflowed carried many pairs, Nebulas among them. Neither the daemon nor the checker was changed for this.
