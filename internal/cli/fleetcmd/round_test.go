@@ -1,6 +1,7 @@
 package fleetcmd
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
+	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
 )
 
@@ -229,4 +231,24 @@ func (r *rig) joinByHand(name string, tokenFlags ...string) (*applicant, protoco
 	joined, err := a.join(r.t.Context(), name)
 	check(r.t, err)
 	return a, protocol.Sync{Certificate: joined.Certificate, Header: joined.Policy[:policy.HeaderLen]}
+}
+
+func TestAPolicyThatNamesAnotherLighthouseBeginsARound(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, server, early := r.lighthouse(), r.add("server").start(), r.token()
+	snapshot, state := r.snapshot(), north.file("old-state")
+	north.stop()
+	check(t, os.CopyFS(state, os.DirFS(north.file("state"))))
+	north.start()
+	r.secondLighthouse().stop()
+	server.stop()
+	north.stop()
+	check(t, errors.Join(os.RemoveAll(north.file("state")), os.Rename(state, north.file("state")), north.load()))
+	r.restore(snapshot).serve()
+	north.launch()
+	r.awaitSigning() // as nothing on that machine knows of south
+	server.start().await("heard", func() bool { return len(query(r, (*store.Tx).Rules).Lighthouses) == 2 })
+	_, err := r.applicant(early).join(t.Context(), "early")
+	wantError(t, err, "database is the newest: let .* reach the authority")
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"sync"
 
 	"laneway/internal/fleet/policy"
@@ -52,16 +53,17 @@ func (all *invitations) get(from caller) (i invitation, invited bool) {
 	return i, invited
 }
 
-// compare asks for what a host has and the database lacks. The ledger comes first, since it tells more than a policy does.
+// compare asks for what a host has and the database lacks. The policy comes first, since it
+// may name other lighthouses, and the ledger may end the round.
 func (a *authority) compare(tx *store.Tx, r *syncRequest) (lacks protocol.Update, err error) {
-	if lacks.WantLedger, err = a.wantsLedger(tx, r); err != nil || lacks.WantLedger || a.inForce(r.header) {
-		return lacks, err
+	if !a.inForce(r.header) {
+		if known, err := tx.KnowsPolicy(r.header); err != nil || !known {
+			a.invitations.put(r.from, invitation{})
+			return protocol.Update{WantPolicy: true}, err
+		}
 	}
-	known, err := tx.KnowsPolicy(r.header)
-	if err == nil && !known {
-		a.invitations.put(r.from, invitation{})
-	}
-	return protocol.Update{WantPolicy: !known}, err
+	lacks.WantLedger, err = a.wantsLedger(tx, r)
+	return lacks, err
 }
 
 // wantsLedger is true once in each round, and whenever a ledger is at a position that the database has never had.
@@ -143,11 +145,14 @@ func (a *authority) takePolicy(ctx context.Context, from caller, r *protocol.Res
 	a.waiver.see(shown)
 	return a.Store.Update(ctx, func(tx *store.Tx) error {
 		before := tx.Head()
-		if err := cmp.Or(tx.MergePolicy(shown, a.Now()), tx.Nudge()); err != nil || tx.Head() == before {
+		was, err := tx.Rules()
+		if err := cmp.Or(err, tx.MergePolicy(shown, a.Now()), tx.Nudge()); err != nil || tx.Head() == before {
 			return err
 		}
 		a.Log.Warn("A host has handed back changes that the database lacked", "from", from.addr)
-		if round, err := tx.Round(); err != nil || round.Over { // and then no ledger has more
+		another := shown.Rules.Changed.After(was.Changed) &&
+			slices.ContainsFunc(shown.Rules.Lighthouses, func(l policy.Lighthouse) bool { return !was.IsLighthouse(l.Addr) })
+		if round, err := tx.Round(); err != nil || round.Over && !another { // and then no ledger has more
 			return err
 		}
 		return tx.SetRestored(true)
