@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"laneway/internal/fleet/store"
 )
 
 func TestNoCommandSucceedsWithoutALedger(t *testing.T) {
@@ -48,12 +50,7 @@ func TestARenewalIsGivenOutOnceALedgerHasIt(t *testing.T) {
 
 func TestALighthouseBesideTheDatabaseIsNoSecondCopy(t *testing.T) {
 	t.Parallel()
-	r := newRig(t)
-	r.isOwn = func(netip.Addr) bool { return false }
-	north, south := r.serve().twoLighthouses()
-	shared, _, _ := net.SplitHostPort(r.listen)
-	r.run("policy", r.rules("192.0.2.1", shared))
-	r.awaitEveryLedger()
+	r, north, south := northBesideTheDatabase(t)
 	token, backup := r.token(), r.backUp()
 	south.stop()
 	r.refuses("let south reach the authority", "token", "withdraw", token)
@@ -109,4 +106,29 @@ func TestAHostHasItsNewGroupWhenTheCommandReturns(t *testing.T) {
 	if wantText(t, r.run("groups", "laptop", "staff,admin"), "on 2 of 2 hosts"); !slices.Contains(laptop.cert().Groups(), "admin") {
 		t.Errorf("it has the groups %q", laptop.cert().Groups())
 	}
+}
+
+func northBesideTheDatabase(t *testing.T) (r *rig, north, south *host) {
+	r = newRig(t)
+	r.isOwn = func(netip.Addr) bool { return false }
+	north, south = r.serve().twoLighthouses()
+	shared, _, _ := net.SplitHostPort(r.listen)
+	r.run("policy", r.rules("192.0.2.1", shared))
+	r.awaitEveryLedger()
+	return r, north, south
+}
+
+// A snapshot of the machine would have taken that ledger back too.
+func TestALedgerBesideTheDatabaseConfirmsNoHostsPolicy(t *testing.T) {
+	t.Parallel()
+	r, north, south := northBesideTheDatabase(t)
+	starting, report := r.joinByHand("starting")
+	south.stop()
+	r.stop()
+	r.serve()
+	north.await("enough to publish", func() bool {
+		return slices.ContainsFunc(query(r, (*store.Tx).Authorities), func(a *store.Authority) bool { return a.Phase == store.CatchingUp && a.Published > 0 })
+	})
+	_, err := starting.Sync(t.Context(), report)
+	wantError(t, err, "let south reach the authority")
 }

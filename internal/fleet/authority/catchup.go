@@ -117,7 +117,7 @@ func (a *authority) meanwhile(tx *store.Tx, round store.Round, answers store.Ans
 	case last.round != round.ID || !answers.Vouched && !urgent:
 		a.publishFrom = time.Now().Add(secondOpinion)
 	case time.Now().Before(a.publishFrom):
-	case answers.Vouched && !restored:
+	case answers.Vouched && !answers.OnlyBeside && !restored:
 		s.stage = vouched
 	default:
 		s.stage = suspecting

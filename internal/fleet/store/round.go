@@ -93,6 +93,8 @@ type Answers struct {
 	Silent, Emptied []string
 	// Vouched says that a whole ledger has been merged, or that none has ever been kept.
 	Vouched bool
+	// OnlyBeside says that no such ledger is from another machine than the database's, though one is kept there.
+	OnlyBeside bool
 }
 
 // Complete reports whether the round can end.
@@ -125,6 +127,7 @@ func (tx *Tx) Answers(r Round) (a Answers, err error) {
 	whole := func(k Keeper) bool { return k.Round == r.ID && k.Answer == Whole }
 	wholeElsewhere := slices.ContainsFunc(lighthouses, func(k Keeper) bool { return whole(k) && !k.BesideDatabase })
 	a.Vouched = slices.ContainsFunc(lighthouses, whole) || !restored && !slices.ContainsFunc(lighthouses, Keeper.keeps)
+	a.OnlyBeside = !wholeElsewhere && slices.ContainsFunc(lighthouses, func(k Keeper) bool { return k.keeps() && !k.BesideDatabase })
 	for _, k := range lighthouses {
 		switch {
 		case k.Round != r.ID:
