@@ -34,6 +34,8 @@ Three runs of 5 s in turn, on 32 idle EPYC vCPUs, with Go's cipher. The new buil
 
 In the lab the forwarder also runs the receiving machine's TCP, as the LAN is a veth. Hashing the ports too would spread one pair's transfers, but a flow's fragments would then need a table.
 
+A forwarder cannot leave a core that another program keeps busy. A tester, a model, measured a 90th percentile of 8 ms there, against 0.6 (`v3-busy-core-stalls-gateway`).
+
 ## What is left
 
 A packet for the host's own address that the kernel then sends on, by DNAT or out of a VXLAN, keeps its queue but not its CPU. With XPS it can still change ring.

@@ -1,6 +1,8 @@
 package tun
 
 import (
+	"errors"
+
 	"github.com/vishvananda/netlink"
 
 	"laneway/internal/nldump"
@@ -20,10 +22,36 @@ func (d *Device) removeDefaultQdisc() (found bool, err error) {
 	if !isDefault(root) {
 		return false, err
 	}
-	return true, d.netlink.QdiscReplace(&netlink.GenericQdisc{
-		QdiscType:  noQdisc,
-		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: d.Index(), Parent: netlink.HANDLE_ROOT},
-	})
+	return true, d.netlink.QdiscReplace(d.noQueue())
+}
+
+// undoDefaultQdisc is removeDefaultQdisc for a link in use. It leaves that as a start would, so that a script's 'tc qdisc add' works again.
+func (d *Device) undoDefaultQdisc() (found bool, err error) {
+	if root, err := d.rootQdisc(); !isDefault(root) {
+		return false, err
+	}
+	link, err := d.netlink.LinkByIndex(d.Index())
+	if err != nil {
+		return true, err
+	}
+	err = errors.Join(d.discourageDefaultQdisc(), d.renewDefaultQdisc())
+	_, removeErr := d.removeDefaultQdisc()
+	return true, errors.Join(err, removeErr, d.netlink.LinkSetTxQLen(d.link, link.Attrs().TxQLen))
+}
+
+// renewDefaultQdisc has the kernel choose again, which it does only when a qdisc with a handle is deleted.
+// The handle keeps both steps from touching a shaper that an operator adds meanwhile.
+func (d *Device) renewDefaultQdisc() error {
+	passing := d.noQueue()
+	passing.Handle = netlink.MakeHandle(routeProtocol, 0)
+	if err := d.netlink.QdiscAdd(passing); err != nil {
+		return err
+	}
+	return d.netlink.QdiscDel(passing)
+}
+
+func (d *Device) noQueue() *netlink.GenericQdisc {
+	return &netlink.GenericQdisc{QdiscType: noQdisc, QdiscAttrs: netlink.QdiscAttrs{LinkIndex: d.Index(), Parent: netlink.HANDLE_ROOT}}
 }
 
 func isDefault(root netlink.Qdisc) bool {

@@ -45,5 +45,6 @@ func TestTheDefaultQdiscThatFollowsAShaperIsRemoved(t *testing.T) {
 		shows(t, "ip link show lw0", "qdisc htb")
 		nstest.Run(t, "tc qdisc del dev lw0 root")
 	})
-	shows(t, "ip link show lw0", "qdisc noqueue")
+	shows(t, "ip link show lw0", "qdisc noqueue", "qlen 4096")
+	nstest.Run(t, "tc qdisc add dev lw0 root handle 1: htb")
 }

@@ -10,6 +10,8 @@
 `pfifo_fast_init` refuses a length of 0, and since Linux 5.8 `attach_default_qdiscs` then takes `noqueue` as the default. So the link comes up with `txqueuelen` 0, and gets its length afterwards.
 Any other default, such as `fq_codel`, is replaced, because it hashes a flow's fragments apart from its whole datagrams. So is the default that returns when an operator deletes a shaper.
 
+**What failed.** At first that default was simply replaced. A second tester, a model, found that a script's next `tc qdisc add` then fails (`v3-shaper-cannot-be-added-twice`). The repair now has the kernel choose again, with no length.
+
 **Rejected.** Replacing only the children of the default `mq`: the kernel cannot name a parent that has no handle.
 Removing the qdisc from a device that is inherited at an upgrade: the kernel drops all that is sent while it changes a qdisc.
 
