@@ -7,6 +7,8 @@ import "time"
 const (
 	// The delay must rest on one floor for levelTime and levelRounds, at rates that differ by levelSpread.
 	levelTime, levelRounds, levelSpread = 500 * time.Millisecond, 8, 1.5
+	// Fewer than levelDatagrams cannot show a full queue's loss, and each leg of a crowd sends so few.
+	levelDatagrams = 400
 )
 
 // level follows a delay that has been long in every round. It is zero otherwise.
@@ -46,7 +48,8 @@ func (c *Controller) rerouted(rate float64, took time.Duration) bool {
 	}
 	f.held, f.rounds, f.missed = f.held+min(took, 2*c.delays.smoothed), f.rounds+1, 0
 	f.slowest, f.fastest = min(f.slowest, rate), max(f.fastest, rate)
-	return f.held >= levelTime && f.rounds >= levelRounds && f.fastest > levelSpread*f.slowest && l.total.runs <= l.before.chance(2*l.before.runs, l.total.all)
+	return f.held >= levelTime && f.rounds >= levelRounds && f.fastest > levelSpread*f.slowest &&
+		l.total.all >= levelDatagrams && l.total.runs <= l.before.chance(2*l.before.runs, l.total.all)
 }
 
 // takeLongerRoute undoes what was concluded from taking distance for a queue.

@@ -20,6 +20,7 @@ Of the model's 52 cases with a rival, three shares changed, by up to three point
 **What failed.** The floor was first taken from each round's shortest queue, less the allowance for its own burst. That is 4 ms too low now and then, so the floor was never met again, and 53% stayed 53.
 Using the plain delay to tell whether a queue stands at all helped steps of 5 ms, but undid the gain on short paths.
 The first version to land still crawled in one real transfer of 21. A round that was late by chance, just before the change, had set too low a floor. One that is not met again is now forgotten.
+With that, 64 legs in one full queue took it for distance, and lost 9.5%: each had sent under 200 datagrams, too few to show the loss. It now takes 400.
 
 **What is left.** A step of under about 6 ms halves the rate for up to 12 s, until the least delay is forgotten. The QUEUE column of `status` has its own estimate, which shows the step for up to a minute.
 
