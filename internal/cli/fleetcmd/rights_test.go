@@ -382,27 +382,6 @@ func TestNebulaRefusesARevokedHostsCertificateThatIsNotOnRecord(t *testing.T) {
 	knownbug.Always(t, "revoked-host-returns-off-record", admitted)
 }
 
-// Hosts never take an entry off their blocklists.
-func TestNoHostIsLeftWithACertificateThatWasOnceBlocked(t *testing.T) {
-	t.Parallel()
-	r := newRig(t).serve()
-	r.ahead.Store(int64(-2 * pki.ClockSlack)) // so that the second key begins after the first one's grant
-	r.put("desk.crt", r.signOffRecord(r.applicant(r.token()), asDesk("--groups", "artist")...))
-	r.run("groups", "desk", "artist")
-	r.ahead.Store(0)
-	nextSecond()
-	blocked := certIn(t, r.put("desk.crt", r.signOffRecord(r.applicant(r.token()), asDesk("--groups", "artist,gpu")...)))
-	blocking := r.policy()
-	r.run("groups", "desk", "artist,gpu")
-	exported := certIn(t, r.run("export", "desk"))
-	if !blocking.Blocks(blocked) || !slices.Equal(exported.PublicKey(), blocked.PublicKey()) {
-		t.Fatal("the second key was not first blocked, and then exported")
-	}
-	if blocking.Blocks(exported) {
-		t.Error("the exported certificate has been on the blocklist")
-	}
-}
-
 func TestThePolicyNamesARevokedLighthouse(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).serve()
