@@ -279,7 +279,7 @@ func (in *Inbound) sequence(r *receiver, d *datagram, now mono.Time) {
 		in.laneControl(d, now)
 		return
 	}
-	switch arrival := r.sequence.Arrive(d.seq(), d.isNebulaData() || carriesData(d.Header) && r.lane.tunnel.Laneway(), now); {
+	switch arrival := r.sequence.Arrive(d.seq(), carriesData(d.Header) && r.lane.tunnel.Laneway(), now); {
 	case d.Type == wire.TypeLaneData && in.streamData(r, d, now):
 		if arrival == order.Early {
 			r.sequence.Keep(d.seq(), holdCopy(&datagram{Header: d.Header}), now)

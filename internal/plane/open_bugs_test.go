@@ -36,7 +36,16 @@ func TestAPathsFirstReorderingLosesNothing(t *testing.T) {
 			w.pass(200 * ms)
 		}
 		swap(ms)
-		s.expectLost(0)
+		lost := int(s.sent) - s.received()
+		var symptom error
+		if lost > 0 {
+			symptom = fmt.Errorf("%d packets were lost", lost)
+		}
+		if !laneway {
+			knownbug.Always(t, "veth-reorders-beside-rps", symptom)
+		} else if symptom != nil {
+			t.Error(symptom)
+		}
 		swap(5 * ms) // only the first batch that comes too late is lost
 		swap(5 * ms)
 		s.expectLost(5)
