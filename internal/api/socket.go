@@ -99,18 +99,28 @@ func Listen(path string) (*net.UnixListener, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	// A socket that is bound but not yet listening looks stale, so daemons take turns.
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return nil, err
 	}
 	defer dir.Close()
-	if err := lock(dir); err != nil {
-		return nil, &fs.PathError{Op: "lock", Path: dir.Name(), Err: err}
+	// A socket that is bound but not yet listening looks stale. So any number of daemons may bind at once, but none while one removes.
+	if err := lock(dir, unix.LOCK_SH); err != nil {
+		return nil, err
+	}
+	if l, err := bind(path); !errors.Is(err, unix.EADDRINUSE) {
+		return l, err
+	}
+	if err := lock(dir, unix.LOCK_EX); err != nil {
+		return nil, err
 	}
 	if err := removeStale(path); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	return bind(path)
+}
+
+func bind(path string) (*net.UnixListener, error) {
 	// Linux gives the file the mode that the socket had before bind, so it is never open to others.
 	config := net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error {
 		var chmod error
@@ -125,11 +135,14 @@ func Listen(path string) (*net.UnixListener, error) {
 }
 
 // lock does not wait for long, since anyone who can read a directory can hold its lock.
-func lock(dir *os.File) error {
+func lock(dir *os.File, how int) error {
 	for deadline := time.Now().Add(DefaultTimeout); ; time.Sleep(time.Millisecond) {
-		err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		err := unix.Flock(int(dir.Fd()), how|unix.LOCK_NB)
+		if err == nil {
+			return nil
+		}
 		if !errors.Is(err, unix.EWOULDBLOCK) || time.Now().After(deadline) {
-			return err
+			return &fs.PathError{Op: "lock", Path: dir.Name(), Err: err}
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -165,4 +166,20 @@ func TestFindPassesOverADirectoryThatAnotherUserCouldHaveFilled(t *testing.T) {
 	if path, err := Find([]string{dir}); !errors.Is(err, ErrNotRunning) {
 		t.Errorf("in one that is not: %q, %v", path, err)
 	}
+}
+
+func TestADaemonThatStallsAsItBindsHoldsUpNoOther(t *testing.T) {
+	dir, err := os.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_SH); err != nil {
+		t.Fatal(err)
+	}
+	l, err := Listen(filepath.Join(dir.Name(), "s"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = l.Close()
 }
