@@ -95,7 +95,6 @@ func TestNamedTestsExist(t *testing.T) {
 
 func TestKnownIssuesAndExpectedFailuresMatch(t *testing.T) {
 	_, issues, _ := strings.Cut(read(t, ".md")["README.md"], "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n### Left over from fixed bugs\n")
 	tested := map[string]bool{}
 	for _, m := range bugLink.FindAllStringSubmatch(issues, -1) {
 		tested[m[1]] = false

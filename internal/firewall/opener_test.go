@@ -1,12 +1,14 @@
 package firewall
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/pki/pkitest"
 )
 
@@ -315,4 +317,17 @@ func TestAFloodOfStraySegmentsPutsFewQuestionsToTheKernel(t *testing.T) {
 	if asked != questionBurst {
 		t.Errorf("the kernel was asked %d times", asked)
 	}
+}
+
+func TestADemotedPeerLosesAForwardedConnectionThatNoLanewaySawOpening(t *testing.T) {
+	guest := webHost
+	guest.Groups = nil
+	r, demoted := newRig(t, gatewayHost, "inbound: [{proto: any, port: any, group: prod}], default_local_cidr_any: true, "+outboundOnly), PeerOf(ca.Peer(guest))
+	r.UseSockets(func(_, _ netip.AddrPort, _ bool) (bool, bool) { return false, false }, new(Served), r.now)
+	r.expect(Allow, Outbound, demoted, "tcp 172.16.0.1:22 10.0.0.2:999")
+	var symptom error
+	if r.Check(Inbound, build(t, "tcp 10.0.0.2:999 172.16.0.1:22"), demoted, r.now) == Allow {
+		symptom = errors.New("the server's segment let the peer back in")
+	}
+	knownbug.Always(t, "demoted-peer-keeps-flows", symptom)
 }

@@ -1,0 +1,41 @@
+# Faults that were seen, and have no test
+
+None is traced. Unless a line says otherwise, it was seen once or twice, and nobody has tried again. The testers were models.
+
+- After failover to a path that is 30 times slower, TCP [can, rarely, stall for over 2 s](slower-failover.md#what-is-left).
+- After a Nebula relay restarted, [one pair of twelve lost 3.3 s](bugs/restarted-nebula-relay-stays-shut.md).
+- On one kind of full shaper, [UDP to a Nebula loses 16 to 28%](bugs/full-path-to-nebula-stalls-tcp.md), where a Nebula sender's loses 8%.
+- With 60 daemons on a machine that is out of CPU, [ours took up to 27 s to start, and transfers stalled for over 30 s](drill-of-900.md#the-fourth-question). That was with the default qdisc, and has not been run since.
+- On a path that lost 0.5%, transfers to a Nebula with offloads [stayed at 650 Mbit/s](closing-check-6.md#the-outside-scripts).
+- Under steady loss, `lane_loss` [was missing from one reading of 130](closing-check-6.md#the-outside-scripts), which can put off its alert.
+- A host that was paused for 1 s [dropped one of a Nebula's datagrams](closing-check-6.md#the-outside-scripts) as late.
+- Through a Nebula relay, TCP between two NATs [stalled for 5.9 s](closing-check-6.md#the-outside-recorder) beside flapping paths.
+- Without `CAP_BPF`, [four UDP datagrams came out of order](repair.md).
+- On nearly full cores, one `lanelab chaos` seed [stalled for over 3 s, and reordered packets to a Nebula](relay-lanes.md#what-is-left).
+- Behind a nearly full relay of da8302b, TCP [stalled for 9 s](lanes-check.md). One possible cause is fixed. Upgrade relays first.
+- Where UDP overloaded every path, relayed TCP to a da8302b [stalled for 67 s](closing-check-5.md#before-the-last-commits), and for 33 s among da8302bs alone.
+- With too few cores, a silent link [stalled striped Laneway hosts for 3.9 s](closing-check-5.md#lanelab-chaos), and two tunnels to a Nebula overlapped for 2.2 s.
+- Relayed traffic behind a random-port NAT [stalled for 10 s](windows-check.md) with seven paths of eight dead.
+- A daemon of commit da8302b [vanished after an upgrade](bugs/refused-thread-ends-the-daemon.md).
+- Daemons that stopped together on one machine [waited over 10 s for its kernel](bugs/daemon-does-not-stop.md).
+- `TestOrderOfWholeAndFragmentedDatagrams` saw reordering once. It has passed in every full run since.
+- In 4 of 20 runs of `audit-chaos`, [TCP segments were lost beside `window_queue` drops](proving-a-change-of-tunnel.md#chaos), on paths that may not have been full.
+- 56 TCP packets were lost as a relayed, striped sender was upgraded, and up to 0.04% of UDP to a relayed Nebula in other runs with upgrades.
+- A slow peer behind a qdisc of 10,000 packets filled a shared send socket, and another peer lost 0.4 s. With 1,000 it did not.
+- The control of `check-verdict-loss` named loss in 8 of 24 verdicts, and with 0.2.0 in 3 of 16.
+
+## Found by reading
+
+- Nothing stops two authorities that run on two copies of a SQLite database, or on two PostgreSQL primaries.
+- A 0.2.0 lighthouse [is believed](starting-gate.md#beside-020) even if it is stale.
+- A packet that a host passes on by DNAT [can change transmit ring](forwarded-flows.md#what-is-left).
+
+## Speed
+
+- On paths whose delays are far apart, a BBR transfer that is forwarded, or begins with no lanes open, [can be slow for its first 10 s](bbr-floor.md#what-is-left).
+- Transfers of about a second between many hosts [often share a path](worst-networks.md#farm) while another is empty.
+- Behind several policers, a striped transfer may miss some, and take two or three shares of others. Behind one, it takes [a little more](striping-policers.md) than one connection does.
+- Dozens of transfers that begin together, both ways, on short paths with shallow queues, [can fill only two thirds](worst-networks.md). One simulated network of 100 shows this.
+- On a long path with a policer or a very short queue, other people's CUBIC can [keep only three quarters of its share](window-on-unseen-networks.md#what-is-left). Beside other people's BBR, a BBR transfer can take 10 s to get its own.
+- One transfer beside one of other people's CUBIC can [get half its share, or leave the other two thirds](share-of-a-deep-queue.md#results).
+- A relay that thousands of pairs reach at once can [take 18 to 31 s to settle](hub-targets.md#a-relay), as they search for paths while it is late.
