@@ -17,12 +17,26 @@ import (
 )
 
 // snapshot copies the disk of an authority, and restarts it.
-func (r *rig) snapshot() string {
+func (r *rig) snapshot() (dir string) {
 	r.stop()
-	dir := r.t.TempDir()
-	check(r.t, os.CopyFS(dir, os.DirFS(r.dir)))
+	eventually(r.t, func() error { // SQLite may still be removing its log
+		dir = r.t.TempDir()
+		return os.CopyFS(dir, os.DirFS(r.dir))
+	})
 	r.serve().policy()
 	return dir
+}
+
+// copyState copies a host's state directory, and restarts it. The result stops it, and puts the copy back.
+func (h *host) copyState() (rollBack func()) {
+	state, old := h.file("state"), h.file("old-state")
+	h.stop()
+	check(h.rig.t, os.CopyFS(old, os.DirFS(state)))
+	h.start()
+	return func() {
+		h.stop()
+		check(h.rig.t, errors.Join(os.RemoveAll(state), os.Rename(old, state), h.load()))
+	}
 }
 
 func TestAStaleLighthouseDoesNotVouchForASnapshot(t *testing.T) {
@@ -237,14 +251,10 @@ func TestAPolicyThatNamesAnotherLighthouseBeginsARound(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).serve()
 	north, server, early := r.lighthouse(), r.add("server").start(), r.token()
-	snapshot, state := r.snapshot(), north.file("old-state")
-	north.stop()
-	check(t, os.CopyFS(state, os.DirFS(north.file("state"))))
-	north.start()
+	snapshot, rollBack := r.snapshot(), north.copyState()
 	r.secondLighthouse().stop()
 	server.stop()
-	north.stop()
-	check(t, errors.Join(os.RemoveAll(north.file("state")), os.Rename(state, north.file("state")), north.load()))
+	rollBack()
 	r.restore(snapshot).serve()
 	north.launch()
 	r.awaitSigning() // as nothing on that machine knows of south
