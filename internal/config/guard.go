@@ -89,8 +89,8 @@ func (b *treeBuilder) noteRestrictions(y *yaml.Node, path, list string) {
 		if (path == "pki" || strings.HasPrefix(path, "pki.")) && longHex.MatchString(word.text) {
 			list = cmp.Or(list, "pki.blocklist")
 		}
-		_, notBoolean := boolean(value{node: word})
-		if list != "" && notBoolean != nil && word.text != "" && !word.isNull() && word.tag != "!!merge" {
+		_, isBoolean := value{node: word}.asBoolean()
+		if list != "" && !isBoolean && word.text != "" && !word.isNull() && word.tag != "!!merge" {
 			b.restrictions = append(b.restrictions, restriction{word, path, list})
 		}
 		if list == "" {

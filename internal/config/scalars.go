@@ -29,13 +29,20 @@ func text(v value) (string, error) {
 }
 
 func boolean(v value) (bool, error) {
-	switch strings.ToLower(v.word()) {
-	case "true", "t", "yes", "y", "on", "1":
-		return true, nil
-	case "false", "f", "no", "n", "off", "0":
-		return false, nil
+	if b, ok := v.asBoolean(); ok {
+		return b, nil
 	}
 	return false, v.expected("true or false")
+}
+
+func (v value) asBoolean() (b, ok bool) {
+	switch strings.ToLower(v.word()) {
+	case "true", "t", "yes", "y", "on", "1":
+		return true, true
+	case "false", "f", "no", "n", "off", "0":
+		return false, true
+	}
+	return false, false
 }
 
 // whole reads an integer. Unquoted, it has YAML's forms, such as 0x10, 1_000 and 1e3.
