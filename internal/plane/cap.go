@@ -60,7 +60,8 @@ func (r *Relay) takeCapped(old *Relay) {
 	r.capped.via.Store(r)
 }
 
-// cappedDatagram is fragments for a Nebula that are about to join a cap. They take their turn together, since it cannot gather them: see order.Place.
+// cappedDatagram is fragments that are about to join a cap. They take their turn together, since a Nebula cannot gather them: see order.Place.
+// They are also dropped together, since one without its first is in no flow's order.
 type cappedDatagram struct {
 	capped
 	flow  *flow
@@ -163,7 +164,7 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 		return false
 	}
 	batch := capped{backlog: f.backlog, peer: t.addrs[0], queue: q, stale: mono.Never}
-	if (it.Info.FirstFragment || it.Info.LaterFragment) && !t.Laneway() {
+	if it.Info.FirstFragment || it.Info.LaterFragment {
 		batch.packets, batch.fragments = [][]byte{slices.Clone(raw)}, true
 		o.datagram = cappedDatagram{batch, f, it.Info.FragID, int(c.Rate/8*shape.Grace.Seconds()) - len(raw), now}
 		return true

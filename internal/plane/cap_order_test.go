@@ -49,6 +49,25 @@ func TestACapDoesNotMixFragmentsForNebula(t *testing.T) {
 	expectUnmixed(t, p.b.packets(), len(reads))
 }
 
+func TestAFullCapDropsWholeDatagrams(t *testing.T) {
+	w, p := newPair(t, true)
+	p.a.SetCaps(capOn(p.b))
+	s := newStream(p.a, p.b)
+	const datagrams = 150
+	for id := range uint32(datagrams) {
+		for _, b := range packettest.Fragments(s.packet(3000), id+1, 1200) {
+			p.a.read(offloadtest.Plain(b))
+		}
+	}
+	for range 5 {
+		w.settle()
+	}
+	got := p.b.packets()
+	if expectUnmixed(t, got, len(got)/3*3); len(got) == 0 || len(got) == 3*datagrams {
+		t.Errorf("%d fragments arrived, want some but not all", len(got))
+	}
+}
+
 func TestCappedRelayKeepsOrderWhenTheOnwardHopIsRenewed(t *testing.T) {
 	for _, oldEntryEnds := range []bool{false, true} {
 		w := newWorld(t)

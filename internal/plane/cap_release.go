@@ -18,7 +18,9 @@ func (p *Plane) emptyCaps(now mono.Time) {
 		due = p.timers.out.releaseCapped(due)
 	}
 	p.timers.caps.Abandon(func(batch capped) {
-		if batch.relay != nil || !p.returnToGate(batch, now) {
+		if batch.continuesDatagram() {
+			p.timers.out.sendCapped(batch, now)
+		} else if batch.relay != nil || !p.returnToGate(batch, now) {
 			p.dropCapped(len(batch.packets))
 		}
 	}, now)
@@ -47,7 +49,7 @@ func (o *Outbound) sendCapped(batch capped, now mono.Time) {
 		return
 	}
 	o.lock(batch.queue)
-	if !o.plane.peers.shut(batch.peer, now) || !o.plane.returnToGate(batch, now) {
+	if !o.plane.peers.shut(batch.peer, now) || batch.continuesDatagram() || !o.plane.returnToGate(batch, now) {
 		o.releasing = batch.backlog
 		for _, b := range batch.packets {
 			o.admit(batch.queue, b, now)
@@ -69,6 +71,12 @@ func (o *Outbound) sendCappedFrame(batch capped, now mono.Time) {
 	}
 }
 
+// continuesDatagram reports whether the batch begins with a later fragment. That follows its first even past a shut gate, where nothing would tell its flow.
+func (c *capped) continuesDatagram() bool {
+	var s offload.Super
+	return c.relay == nil && len(c.packets) > 0 && s.Parse(c.packets[0]) == nil && s.Info.LaterFragment
+}
+
 // returnToGate takes a batch and the rest of its flow's backlog out of their cap, to wait ahead of the flow's later packets.
 // It fails if the flow has several gateways, as those packets may be at the gate of any.
 func (p *Plane) returnToGate(batch capped, now mono.Time) bool {
@@ -81,9 +89,14 @@ func (p *Plane) returnToGate(batch capped, now mono.Time) bool {
 		return false
 	}
 	var packets []gated
+	var returned fragments
 	for next, more := batch, true; more; next, more = batch.backlog.Withdraw() {
 		for _, b := range next.packets {
-			packets = append(packets, gated{b, 1 + next.joined})
+			if s.Parse(b) == nil && isOrphan(&s.Info, new(returned.flowOf(&s.Info))) { // the cap has dropped its first
+				p.dropCapped(1)
+			} else {
+				packets = append(packets, gated{b, 1 + next.joined})
+			}
 		}
 	}
 	p.peers.keepFirst(addr, batch.queue, packets)

@@ -165,11 +165,22 @@ func (p *Plane) InheritWaiting(saved []handover.Waiting, now mono.Time) {
 		for _, b := range w.Packets {
 			var s offload.Super
 			if s.Parse(b) == nil {
-				key := pieces.flowOf(&s.Info)
+				key := p.inheritedFlowOf(&s.Info, &pieces)
 				p.await(w.Addr, p.ingressOf(&key), gated{b, s.Segments()}, now)
 			}
 		}
 	}
+}
+
+// inheritedFlowOf is waiting.flowOf, but also knows the datagrams whose first fragments the other process sent.
+func (p *Plane) inheritedFlowOf(info *packet.Info, waiting *fragments) packet.Flow {
+	key := waiting.flowOf(info)
+	for _, q := range p.allIngresses() {
+		if isOrphan(info, &key) {
+			key = q.fragments.flowOf(info)
+		}
+	}
+	return key
 }
 
 // age is as in handover.Idle.

@@ -1,12 +1,14 @@
 package plane_test
 
 import (
+	"slices"
 	"testing"
 
 	"laneway/internal/config"
 	"laneway/internal/firewall"
 	"laneway/internal/handover"
 	"laneway/internal/offload/offloadtest"
+	"laneway/internal/packet"
 	"laneway/internal/plane"
 )
 
@@ -18,6 +20,8 @@ func (p *pair) upgrade(s *stream, edit func(*config.Firewall, *plane.Config)) {
 	p.a.Inherit(&handover.State{Epoch: saver.Epoch, Fragmented: saver.Fragmented})
 	p.ab = must(p.a.InheritTunnel(&session, p.b.peer.Addrs, firewall.PeerOf(p.b.peer), 8, p.w.now))
 	p.a.SetPrimary(p.ab, p.w.now)
+	p.a.InheritWaiting(saver.Waiting(), p.w.now)
+	p.ab.Validated(0, p.w.now)
 	s.from = p.a
 }
 
@@ -71,4 +75,43 @@ func TestDatagramThatAnUpgradeDividesKeepsToItsFlowsLane(t *testing.T) {
 	w.arrive(w.take(1)...)
 	w.flow()
 	expectUnmixed(t, p.b.packets(), len(reads))
+}
+
+func queuesByPort(_ *config.Firewall, cfg *plane.Config) {
+	cfg.QueueOf = func(f *packet.Flow) int { return 1 - int(min(f.DstPort, 1)) }
+}
+
+func TestWaitingFragmentsKeepTheirOrderThroughAnUpgrade(t *testing.T) {
+	// Each returns how many fragments should arrive.
+	for name, wait := range map[string]func(*pair, queue) int{
+		"in a cap": func(p *pair, reads queue) int {
+			p.a.SetCaps(capOn(p.b))
+			p.a.read(reads...)
+			return len(reads)
+		},
+		"in a cap, with a first one lost": func(p *pair, reads queue) int {
+			p.a.read(reads[5*27])
+			p.w.settle()
+			p.b.packets()
+			p.a.SetCaps(capOn(p.b))
+			p.a.read(slices.Concat(reads[:5*27], reads[5*27+1:])...)
+			return len(reads) - 27
+		},
+		"at a gate that has just opened": func(p *pair, reads queue) int {
+			p.ab.Invalidate()
+			p.a.read(reads...)
+			p.ab.Validated(0, p.w.now)
+			p.w.pass(ms)
+			return len(reads)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, p, _, s := onLane(t)
+			p.b.packets()
+			want := wait(p, datagramsOf(s, 1, 8))
+			p.upgrade(s, queuesByPort)
+			w.settle()
+			expectUnmixed(t, p.b.packets(), want)
+		})
+	}
 }
