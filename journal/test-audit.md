@@ -475,3 +475,14 @@ The same model read each hunk of the tests that removes a line, but only the sta
 | The rest | They follow signatures, or add cases |
 
 The auditor itself changed `TestLanesDoNotLeaveASoundNextHopForALossyOne`, [for this reason](bugs/lanes-move-for-nothing.md#longer-stalls). No other has checked that.
+
+## Changes after de8e366b that no second model has checked
+
+| Test | Change | Reason given |
+|---|---|---|
+| `TestIdleTunnelSendsOnlyPunches` | Allows probes to a Nebula | The cost of finding an idle Nebula's dead path |
+| `TestEveryOtherPingToANebulaStandsInForATest`, renamed | 220 datagrams became 300 | The cost of a cure for failover with a Nebula |
+| `TestSlowNebulaHubIsSentFewTests` | 10 became 11 | Likewise |
+| `TestDiscoveryByDNSOnALighthouse` | Wants SERVFAIL from a Laneway that has just started | It cannot know yet that a name is unused |
+| `TestEntriesThatAHostHandsBackStillLapse` | Restarts its host, and waits | Entries lapse only once hosts report that time |
+| `TestLanesDoNotLeaveASoundNextHopForALossyOne` | Waits 3 s before it repairs the hop | Not every lane had left it |

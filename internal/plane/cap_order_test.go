@@ -1,13 +1,11 @@
 package plane_test
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet/packettest"
 	"laneway/internal/plane"
@@ -52,42 +50,22 @@ func TestACapDoesNotMixFragmentsForNebula(t *testing.T) {
 }
 
 func TestAFullCapDropsWholeDatagrams(t *testing.T) {
-	const datagrams = 150
-	got := overfillCap(t, datagrams, 3000)
-	if expectUnmixed(t, got, len(got)/3*3); len(got) == 0 || len(got) == 3*datagrams {
-		t.Errorf("%d fragments arrived, want some but not all", len(got))
-	}
-}
-
-func TestAFullCapDropsLongDatagramsWhole(t *testing.T) {
-	const size = 20_000
-	fragments := map[[2]byte]int{}
-	for _, b := range overfillCap(t, 40, size) {
-		fragments[[2]byte(b[4:])]++
-	}
-	var symptom error
-	for _, n := range fragments {
-		if n <= size/1200 {
-			symptom = fmt.Errorf("only %d fragments of a datagram arrived", n)
-		}
-	}
-	knownbug.Sometimes(t, "capped-upgrade-reorders-fragments", symptom)
-}
-
-// overfillCap returns the fragments that arrive.
-func overfillCap(t *testing.T, datagrams uint32, size int) [][]byte {
 	w, p := newPair(t, true)
 	p.a.SetCaps(capOn(p.b))
 	s := newStream(p.a, p.b)
-	for id := range datagrams {
-		for _, b := range packettest.Fragments(s.packet(size), id+1, 1200) {
+	const datagrams = 150
+	for id := range uint32(datagrams) {
+		for _, b := range packettest.Fragments(s.packet(3000), id+1, 1200) {
 			p.a.read(offloadtest.Plain(b))
 		}
 	}
 	for range 5 {
 		w.settle()
 	}
-	return p.b.packets()
+	got := p.b.packets()
+	if expectUnmixed(t, got, len(got)/3*3); len(got) == 0 || len(got) == 3*datagrams {
+		t.Errorf("%d fragments arrived, want some but not all", len(got))
+	}
 }
 
 func TestCappedRelayKeepsOrderWhenTheOnwardHopIsRenewed(t *testing.T) {

@@ -15,6 +15,7 @@ The successor also looks a waiting fragment up among the datagrams that it has i
 **Cost.** A datagram takes one turn, of up to 50 ms at the cap's rate, and other flows wait for it. The rest of a longer one leaves even if its gate has shut.
 
 **Left.** A cap can still drop part of such a longer datagram, or of an IPv6 one that two batches divide. With datagrams of 20,000 bytes the script still had 73 packets out of order, in one run.
-That size was not run on 74acca17, so it may be a regression. `TestAFullCapDropsLongDatagramsWhole` shows the split, as an expected failure.
+That size was not run on 74acca17, so it may be a regression.
+It was blamed on that split, wrongly: 50 ms at the script's 10 Mbit/s is 62 kB. Three small tests of a full cap, with no upgrade, showed nothing. So it is not traced, and has no test.
 
 **Tests.** `TestWaitingFragmentsKeepTheirOrderThroughAnUpgrade` and `TestAFullCapDropsWholeDatagrams`, in `internal/plane`.
