@@ -7,7 +7,10 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -51,7 +54,9 @@ func TestEachNebulaReadsExportedRulesAsLanewayDoes(t *testing.T) {
     - {proto: tcp, port: 3, group: render, local_cidr: 172.16.0.0/12}
     - {proto: tcp, port: 4, group: render, local_cidr: "::/0"}
     - {proto: tcp, port: 4, cidr: "::/0"}
-    - {proto: tcp, port: 4, group: admin, local_cidr: any}`)
+    - {proto: tcp, port: 4, cidr: 0.0.0.0/5}
+    - {proto: tcp, port: 4, group: admin, local_cidr: any}
+    - {proto: tcp, port: 5, cidr: 0.0.0.0/4}`)
 	type target struct {
 		lab.Machine
 		addr netip.Addr
@@ -61,40 +66,110 @@ func TestEachNebulaReadsExportedRulesAsLanewayDoes(t *testing.T) {
 	var targets []target
 	routes, render := "tun:\n  unsafe_routes:\n", f.addMachine(lab.HostOptions{Name: "render"})
 	for i, version := range binaries.Versions() {
-		plain, gate := f.addSigned(fmt.Sprint("plain", i), false), f.addSigned(fmt.Sprint("gate", i), true)
+		plain := f.addSigned(fmt.Sprint("plain", i), false)
+		plain.runNebula(version)
+		targets = append(targets, target{plain.Machine, plain.addr, version + " host", map[uint16]bool{1: true, 2: true, 5: true}})
+		if slices.Contains(before19, version) {
+			continue
+		}
+		gate := f.addSigned(fmt.Sprint("gate", i), true)
 		lan, err := gate.AddLANHost()
 		check(t, err)
 		routes += fmt.Sprintf("    - {route: %s, via: %s}\n", gate.LAN(), gate.addr)
-		plain.runNebula(version)
 		gate.runNebula(version)
 		targets = append(targets,
-			target{plain.Machine, plain.addr, version + " host", map[uint16]bool{1: true, 2: true}},
-			target{gate.Machine, gate.addr, version + " gateway", map[uint16]bool{1: true, 2: true}},
+			target{gate.Machine, gate.addr, version + " gateway", map[uint16]bool{1: true, 2: true, 5: true}},
 			target{lan.Machine, lan.Addr, version + " gateway", map[uint16]bool{2: true, 3: true}})
 	}
 	render.write("routes.yml", routes)
 	render.join(f.token("--groups", "render")).start()
 
-	wrong := map[string]error{}
 	for _, to := range targets {
-		for _, port := range []uint16{2, 1, 3, 4} { // the first makes the tunnel
-			listener, err := to.Listen(port)
-			check(t, err)
-			defer listener.Close()
-			ctx, cancel := context.WithTimeout(t.Context(), map[bool]time.Duration{true: patience, false: 100 * time.Millisecond}[to.open[port]])
-			defer cancel()
-			conn, err := render.Dial(ctx, netip.AddrPortFrom(to.addr, port))
-			if err == nil {
-				conn.Close()
-			}
-			if to.open[port] != (err == nil) {
-				wrong[to.name] = errors.Join(wrong[to.name], fmt.Errorf("port %d of %s is open: %v", port, to.addr, err == nil))
+		for _, port := range []uint16{2, 1, 3, 4, 5} { // the first makes the tunnel
+			if open := render.connects(to.Machine, netip.AddrPortFrom(to.addr, port), to.open[port]); open != to.open[port] {
+				t.Errorf("%s: port %d of %s is open: %v", to.name, port, to.addr, open)
 			}
 		}
 	}
-	knownbug.Always(t, "export-opens-an-old-gateway", wrong["1.6.1 gateway"])
-	if delete(wrong, "1.6.1 gateway"); len(wrong) > 0 {
-		t.Error(wrong)
+}
+
+// before19 has a release that ignores local_cidr, and one that admits every peer by it.
+var before19 = []string{"1.6.1", "1.8.2"}
+
+// connects waits long only for a port that is expected to be open.
+func (m *member) connects(server lab.Machine, to netip.AddrPort, expected bool) bool {
+	t := m.fleet.t
+	t.Helper()
+	listener, err := server.Listen(to.Port())
+	check(t, err)
+	defer listener.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), map[bool]time.Duration{true: patience, false: 100 * time.Millisecond}[expected])
+	defer cancel()
+	conn, err := m.Dial(ctx, to)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
+}
+
+// awaitLog waits until a process of the host has logged a match.
+func (m *member) awaitLog(pattern string) {
+	t := m.fleet.t
+	t.Helper()
+	eventually(t, patience, func() error {
+		paths, _ := filepath.Glob(filepath.Join(m.fleet.lab.Dir, m.Name+".log*"))
+		for _, path := range paths {
+			if text, _ := os.ReadFile(path); regexp.MustCompile(pattern).Match(text) {
+				return nil
+			}
+		}
+		return fmt.Errorf("%s has not logged %s", m.Name, pattern)
+	})
+}
+
+func TestANebulaThatWouldMisreadAGatewaysRulesRefusesThem(t *testing.T) {
+	t.Parallel()
+	for _, version := range before19 {
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			nebula, f := software(t, version).Binary, newManagedFleet(t, lab.Options{}, "--cert-version", "1")
+			gate, render := f.addSigned("gate", true), f.addMachine(lab.HostOptions{Name: "render"})
+			lan, err := gate.AddLANHost()
+			check(t, err)
+			gate.write("own.yml", "firewall: {inbound: [{proto: tcp, port: 1, group: render}]}")
+			gate.runNebula(version)
+			render.write("routes.yml", fmt.Sprintf("tun: {unsafe_routes: [{route: %s, via: %s}]}", gate.LAN(), gate.addr))
+			if !render.join(f.token("--groups", "render")).start().connects(lan.Machine, netip.AddrPortFrom(lan.Addr, 1), true) {
+				t.Fatal("the gateway's own rule does not open its LAN")
+			}
+
+			f.editRules("inbound: []", "inbound: [{proto: tcp, port: 22, group: render}]")
+			gate.write("fleet.yml", f.run("export", "gate"))
+			if out, err := gate.Run(t.Context(), nebula, "-test", "-config", gate.dir); err == nil {
+				t.Errorf("it would start with the file: %s", out)
+			}
+			out, err := gate.Run(t.Context(), f.binary, "-test", "-config", gate.dir)
+			if err != nil || regexp.MustCompile("Warning.*local_range").MatchString(out) {
+				t.Errorf("Laneway minds the file: %v\n%s", err, out)
+			}
+
+			check(t, gate.daemon.Signal(syscall.SIGHUP))
+			gate.awaitLog("New firewall has been installed|Error while creating firewall")
+			var symptom error
+			if render.connects(lan.Machine, netip.AddrPortFrom(lan.Addr, 22), version != "1.6.1") {
+				symptom = errors.New("after a reload, the rule for the gateway's own port opens its LAN")
+			}
+			if version == "1.6.1" {
+				check(t, symptom)
+			} else {
+				knownbug.Always(t, "export-opens-an-old-gateway", symptom)
+			}
+
+			gate.write("own.yml", "fleet: {shared_rules: false}")
+			gate.write("fleet.yml", f.run("export", "gate", "--config", gate.file("own.yml")))
+			_, err = gate.Run(t.Context(), nebula, "-test", "-config", gate.dir)
+			check(t, err)
+		})
 	}
 }
 

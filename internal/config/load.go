@@ -20,7 +20,7 @@ type File struct {
 }
 
 // Load reads a file, or merges the .yml and .yaml files below a directory. It reports every mistake
-// that it finds, one to a line, each as a Problem. It does not open the files that pki names.
+// that it finds, one to a line, each as a Problem. It does not check the files that pki names.
 func Load(path string) (*File, error) {
 	r := &report{}
 	paths, err := findFiles(r, path)
@@ -83,13 +83,14 @@ func load(r *report, path string, sources []source) (*File, error) {
 
 // read merges the sources and reads each key. Only YAML that does not parse is its error: other mistakes go to r.
 func read(r *report, path string, sources []source) (*File, error) {
-	builder := treeBuilder{report: r}
+	builder, own := treeBuilder{report: r}, ownCredentials{}
 	var root *node
 	for _, s := range sources {
 		tree, err := builder.parse(s.name, s.data)
 		if err != nil {
 			return nil, err
 		}
+		own.overrule(r, tree)
 		if root != nil {
 			tree = merge(r, "", root, tree)
 		}

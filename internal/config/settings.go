@@ -196,7 +196,7 @@ type legacy struct {
 func (l *legacy) settings() []setting {
 	return []setting{
 		live("pki.blacklist", &l.blacklist, wordsOf(fingerprint)),
-		live("local_range", &l.localRange, soft(prefix)),
+		live("local_range", &l.localRange, soft(localRange)),
 		live("punchy", &l.punch, soft(boolean)),
 		live("punch_back", &l.punchBack, soft(boolean)),
 		live("tun.routines", &l.tunRoutines, routines),

@@ -35,6 +35,9 @@ func Read(c config.PKI) (Material, error) {
 	return m, nil
 }
 
+// ReadCerts reads one value of pki.ca or pki.cert.
+func ReadCerts(value string) ([]cert.Certificate, error) { return new(Material).loadCerts("", value) }
+
 func (m *Material) loadCerts(key, value string) ([]cert.Certificate, error) {
 	data, origin, err := readPEM(value)
 	if err != nil {

@@ -10,6 +10,6 @@
 
 **Tried or considered.** Writing `0.0.0.0/0` for `any` on every host would admit all peers on 1.7 and 1.8, where the key is one more way to match. Exporting `default_local_cidr_any: false` would close the LAN to a 1.9 gateway's own rules.
 
-**Cost.** [Gateways before 1.9](export-opens-an-old-gateway.md) are still wrong, and those on 1.7 and 1.8 more so.
+**Cost.** [Gateways before 1.9](export-opens-an-old-gateway.md) cannot take such rules.
 
 **Test.** `TestEachNebulaReadsExportedRulesAsLanewayDoes`, on 1.6.1, 1.9.5, 1.10.3 and 1.11.1, and `TestExportedRulesMeanWhatTheSharedOnesDo`.

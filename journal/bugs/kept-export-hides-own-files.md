@@ -12,6 +12,7 @@
 
 **Cost.** A Nebula that reloads after the join goes back to its own CAs. A rollback needs a fresh export, as it did for the blocklist.
 
-**Open.** What the export has to keep, such as a renewed certificate, still hides a file that is installed by hand later. There was no time to move it to the state directory, where it would stand in only for the old one.
+**What has to be kept,** such as a renewed certificate, still hid a file that was installed later. `join` now notes beside it, in `pki.x-replaces`, the SHA-256 of what the host's own files have. Once that differs, the loader takes the host's own.
+Moving it to the state directory or to a key of ours was the first plan. But a Nebula or a 0.2.0 that starts on the same files would then have an expired certificate. Those two still read only the export's.
 
-**Tests.** `TestAfterAJoinAnExportHidesNoCAFile`, and `TestAfterAJoinAnExportHidesNoCertificateFile`, whose second half is an expected failure.
+**Tests.** `TestAfterAJoinAnExportHidesNoCAFile` and `TestAfterAJoinAnExportHidesNoCertificateFile`.

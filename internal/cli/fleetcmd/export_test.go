@@ -9,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/slackhq/nebula/cert"
+
 	"laneway/internal/config"
+	"laneway/internal/fleet/policy/policytest"
 	"laneway/internal/pki"
 )
 
@@ -159,4 +162,29 @@ func TestAFleetGoesOnWithoutALighthouseThatIsRolledBack(t *testing.T) {
 	r.stop()
 	r.serve().run("revoke", "a")
 	r.run("export", "north")
+}
+
+func TestAnExportedCIDRLeavesOutOnlyWhatOldNebulasTakeForEverybody(t *testing.T) {
+	t.Parallel()
+	host, err := policytest.New().CA.Sign(cert.TBSCertificate{
+		Version: cert.Version1, Name: "old", PublicKey: make([]byte, 32), Networks: []netip.Prefix{netip.MustParsePrefix("10.0.0.2/24")},
+	}, time.Now(), time.Minute)
+	check(t, err)
+	x := ruleExporter{host: host}
+	for bits := 1; bits <= 32; bits++ {
+		shared, parts, size := netip.PrefixFrom(netip.IPv4Unspecified(), bits), []netip.Prefix{}, uint64(0)
+		for _, rule := range x.rules([]config.Rule{{CIDR: shared}}) {
+			part := netip.MustParsePrefix(rule.CIDR)
+			if part.Contains(netip.IPv4Unspecified()) || !shared.Contains(part.Addr()) || slices.ContainsFunc(parts, part.Overlaps) || rule.Host != "" {
+				t.Errorf("%s gives %+v", shared, rule)
+			}
+			parts, size = append(parts, part), size+1<<(32-part.Bits())
+		}
+		if size != 1<<(32-bits)-1 {
+			t.Errorf("%s gives %v", shared, parts)
+		}
+		if rules := x.rules([]config.Rule{{CIDR: shared, Host: "north"}}); len(rules) == 0 || rules[0].Host != "north" {
+			t.Errorf("%s or north gives %+v", shared, rules)
+		}
+	}
 }

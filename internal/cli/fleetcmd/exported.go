@@ -42,6 +42,8 @@ type exported struct {
 		Inbound  []exportedRule `yaml:"inbound,omitempty"`
 		Outbound []exportedRule `yaml:"outbound,omitempty"`
 	} `yaml:"firewall,omitempty"`
+	// LocalRange stops the releases that would misread Firewall.
+	LocalRange string `yaml:"local_range,omitempty"`
 	// Fleet is for a later join, since this file may replace the one that had the setting.
 	Fleet struct {
 		SharedRules *bool `yaml:"shared_rules,omitempty"`
@@ -109,8 +111,9 @@ func (e *exported) addFirewall(cfg *config.Config, host cert.Certificate) {
 	e.Firewall.Inbound, e.Firewall.Outbound = x.rules(cfg.Firewall.Inbound), x.rules(cfg.Firewall.Outbound)
 	hasLocal := func(r exportedRule) bool { return r.LocalCIDR != "" }
 	if host.Version() == cert.Version1 && slices.ContainsFunc(slices.Concat(e.Firewall.Inbound, e.Firewall.Outbound), hasLocal) {
-		e.caveats = append(e.caveats, "this gateway needs Nebula 1.9 or later, as older ones misread local_cidr and would admit more: "+
-			"for one of those, give fleet.shared_rules: false with --config")
+		e.LocalRange, e.Firewall.Inbound = config.NeedsNebula19, append(e.Firewall.Inbound, refusedBy16)
+		e.caveats = append(e.caveats, "a Nebula before 1.9 would misread a gateway's rules, and so does not start with this file: run nebula -test before you reload. "+
+			"Upgrade such a one, or give fleet.shared_rules: false with --config")
 	}
 	if !cfg.Fleet.SharedRules {
 		e.Fleet.SharedRules = new(false)

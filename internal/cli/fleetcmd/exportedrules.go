@@ -25,6 +25,8 @@ var (
 	protoNames = map[config.Proto]string{config.ProtoAny: "any", config.ProtoICMP: "icmp", config.ProtoTCP: "tcp", config.ProtoUDP: "udp"}
 	// everywhere stands for "local_cidr: any", which Nebula 1.9 refuses.
 	everywhere = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
+	// refusedBy16 admits nothing, as TCP has no broadcast. Nebula 1.6 sees no condition in it, and so refuses the whole firewall, also at a reload.
+	refusedBy16 = exportedRule{Proto: "tcp", Port: "1", LocalCIDR: "255.255.255.255/32"}
 )
 
 // ruleExporter writes firewall rules so that each Nebula which can run with a certificate reads them as Laneway does.
@@ -41,20 +43,38 @@ func (x ruleExporter) rules(rules []config.Rule) (all []exportedRule) {
 		} else if !r.Ports.Any() {
 			e.Port = fmt.Sprintf("%d-%d", r.Ports.First, r.Ports.Last)
 		}
+		remotes := x.remoteCIDRs(r.CIDR)
 		switch {
-		case r.CIDR.Addr().Is4(), r.CIDR.IsValid() && x.host.Version() != cert.Version1:
-			e.CIDR = r.CIDR.String()
+		case len(remotes) > 0:
 		case r.Host != "" || len(r.Groups) > 0:
-		case r.CIDR.IsValid(): // the host has no IPv6, and up to 1.9 Nebula takes ::/0 for everybody
-			continue
-		default:
-			e.Host = "any"
+			remotes = []string{""}
+		case !r.CIDR.IsValid():
+			e.Host, remotes = "any", []string{""}
 		}
 		for _, e.LocalCIDR = range x.localCIDRs(r) {
-			all = append(all, e)
+			for _, e.CIDR = range remotes {
+				all = append(all, e)
+			}
 		}
 	}
 	return all
+}
+
+// remoteCIDRs returns a value for each copy of a rule, or none if no peer can be in the network.
+func (x ruleExporter) remoteCIDRs(network netip.Prefix) (values []string) {
+	switch old := x.host.Version() == cert.Version1; {
+	case !network.IsValid(), old && network.Addr().Is6(): // the host has no IPv6, and up to 1.9 Nebula takes ::/0 for everybody
+		return nil
+	case !old, network.Bits() == 0, !network.Contains(netip.IPv4Unspecified()):
+		return []string{network.String()}
+	}
+	// Up to 1.8 it also takes any network with 0.0.0.0 for everybody, so these leave that one address out.
+	for bit := network.Bits(); bit < 32; bit++ {
+		var upperHalf [4]byte
+		upperHalf[bit/8] = 0x80 >> (bit % 8)
+		values = append(values, netip.PrefixFrom(netip.AddrFrom4(upperHalf), bit+1).String())
+	}
+	return values
 }
 
 // localCIDRs returns a value for each copy of a rule. One is empty only where the key could change nothing:

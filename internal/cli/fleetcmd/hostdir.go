@@ -142,7 +142,7 @@ func (d *hostDir) edit(path string, text []byte, pem string) ([]byte, error) {
 			top.dropExported()
 		}
 		if isExported(text) {
-			top.find("pki").remove(d.needlessCredentials()...)
+			top.find("pki").keepStandIns(d.lackingCredentials())
 		}
 		if path == d.file(memberFile) {
 			top.pinPolicy(pem)
@@ -151,23 +151,24 @@ func (d *hostDir) edit(path string, text []byte, pem string) ([]byte, error) {
 	return exportHeader.ReplaceAllLiteral(edited, []byte(keptHeader)), err
 }
 
-// needlessCredentials returns the keys under pki that an export must give up, as they would hide the host's own files.
-func (d *hostDir) needlessCredentials() []string {
+// lackingCredentials returns the keys under pki for which an export must stand in, each with the digest of what the host's own files have.
+func (d *hostDir) lackingCredentials() map[string]string {
 	if !d.adopted() { // the export is for an earlier key
-		return []string{"ca", "cert"}
-	}
-	f, err := withoutExports(d.files).LoadPart()
-	if err != nil {
 		return nil
 	}
-	own, _ := pki.Read(f.Config.PKI) // the export makes up for what cannot be read
-	switch {
-	case pki.EncodeCerts(pki.ByVersion(own.Certs)...) == pki.EncodeCerts(pki.ByVersion(d.own.Certs)...):
-		return []string{"ca", "cert"}
-	case len(own.CAs) > 0: // the policy adds the fleet's, and takes away the retired ones
-		return []string{"ca"}
+	var own config.PKI
+	if f, err := withoutExports(d.files).LoadPart(); err == nil {
+		own = f.Config.PKI
 	}
-	return nil
+	// No error counts here, since the export makes up for what cannot be read.
+	lacking := map[string]string{}
+	if cas, _ := pki.ReadCerts(own.CA); len(cas) == 0 { // the policy adds the fleet's, and takes away the retired ones
+		lacking["ca"], _ = config.CredentialDigest(own.CA)
+	}
+	if certs, _ := pki.ReadCerts(own.Cert); pki.EncodeCerts(pki.ByVersion(certs)...) != pki.EncodeCerts(pki.ByVersion(d.own.Certs)...) {
+		lacking["cert"], _ = config.CredentialDigest(own.Cert)
+	}
+	return lacking
 }
 
 // follows reports whether the host has joined the fleet with that key before.

@@ -1,15 +1,16 @@
 package fleetcmd
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/pki"
 )
 
@@ -77,6 +78,14 @@ func TestAfterAJoinAnExportHidesNoCAFile(t *testing.T) {
 	if _, _, id := h.InForce(); !h.admits(h.cert()) || len(id.CAs()) != 1 {
 		t.Errorf("with only a retired CA in its file, the host trusts %d", len(id.CAs()))
 	}
+	for _, name := range []string{"lost", "none"} {
+		h := hosts[name]
+		write(t, h.file("ca.yml"), "pki: {ca: "+write(t, h.file("ca.crt"), retired)+"}")
+		check(t, h.load())
+		if _, _, id := h.InForce(); !h.admits(h.cert()) || len(id.CAs()) != 1 {
+			t.Errorf("with a CA file that was installed after the join, %s trusts %d", name, len(id.CAs()))
+		}
+	}
 }
 
 func TestAfterAJoinAnExportHidesNoCertificateFile(t *testing.T) {
@@ -94,7 +103,21 @@ func TestAfterAJoinAnExportHidesNoCertificateFile(t *testing.T) {
 	}
 	check(t, hidden())
 	r.run("groups", "old", "render")
-	knownbug.Always(t, "kept-export-hides-own-files", hidden())
+	h.takeExport("old")
+	wantGroup := func(want string) {
+		t.Helper()
+		if check(t, h.load()); !slices.Equal(h.cert().Groups(), []string{want}) {
+			t.Errorf("the host has the groups %q, want %s:\n%s", h.cert().Groups(), want, read(t, h.file(memberFile)))
+		}
+	}
+	token := r.token()
+	h.join(token).join(token)
+	wantGroup("render")
+	check(t, errors.Join(os.Remove(own), os.Remove(h.file("host.key"))))
+	r.sign("--name", "new", "--networks", "10.42.0.3/16", "--groups", "gpu", "--out-crt", own, "--out-key", h.file("host.key"))
+	wantGroup("gpu")
+	h.join(r.token())
+	wantGroup("gpu")
 }
 
 func TestJoinSpendsNoTokenOnFilesThatWouldNotWork(t *testing.T) {

@@ -2,7 +2,6 @@ package fleetcmd
 
 import (
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -45,18 +44,6 @@ func TestTrustDatabaseOutlastsAnotherLighthousesReturn(t *testing.T) {
 	south.await("done with handing back", func() bool { return r.row("late").Joined })
 	_, err := r.try("policy")
 	knownbug.Sometimes(t, "late-lighthouse-undoes-trust-database", err)
-}
-
-func TestExportWritesNoCIDRThatNebula16TakesForEverybody(t *testing.T) {
-	t.Parallel()
-	r := newRig(t).serve()
-	r.add("files")
-	r.run("policy", r.rules("inbound: []", "inbound: [{proto: tcp, port: 22, cidr: 0.0.0.0/2}]"))
-	var symptom error
-	if strings.Contains(r.run("export", "files"), "cidr: 0.0.0.0/2") {
-		symptom = errors.New("the export has cidr: 0.0.0.0/2")
-	}
-	knownbug.Sometimes(t, "low-cidr-admits-all-at-nebula-16", symptom)
 }
 
 func TestAnExpiredLighthouseThatOffersNoLedgerIsRenewed(t *testing.T) {

@@ -15,6 +15,8 @@ import (
 const policyComment = `# Written by 'laneway join'. This is the policy that the host joined under, and it pins the fleet's key.
 # The daemon keeps later ones, and its renewed certificates, in its state directory.`
 
+const replacesComment = "# Laneway goes back to the host's own certificate or CA as soon as that differs from this."
+
 // exportHeader matches the comment that begins a file from "fleet export". A join puts keptHeader in its place.
 var exportHeader = regexp.MustCompile(`# Policy \d+ of the fleet, from 'laneway fleet export'\..*`)
 
@@ -90,6 +92,22 @@ func (s section) pinPolicy(pem string) {
 // dropExported leaves of an export only the credentials, as the host may have no others that are valid. The policy takes
 // the place of the rest, which would otherwise keep a port open or a lighthouse in use after the shared rules had dropped it.
 func (s section) dropExported() {
-	s.remove("static_host_map", "lighthouse", "listen", "relay", "firewall", "x-ca")
+	s.remove("static_host_map", "lighthouse", "listen", "relay", "firewall", "local_range", "x-ca")
 	s.find("pki").remove("blocklist")
+}
+
+// keepStandIns is for an export's pki. It keeps only the credentials that have a digest, so that none hides a file which is installed later.
+func (s section) keepStandIns(digests map[string]string) {
+	replaces := section{&yaml.Node{Kind: yaml.MappingNode}}
+	for _, key := range []string{"ca", "cert"} {
+		if digest, ok := digests[key]; ok {
+			replaces.set(key, "", &yaml.Node{Kind: yaml.ScalarNode, Style: yaml.DoubleQuotedStyle, Value: digest})
+		} else {
+			s.remove(key)
+		}
+	}
+	s.remove(config.ReplacesKey)
+	if len(digests) > 0 {
+		s.set(config.ReplacesKey, replacesComment, replaces.Node)
+	}
 }

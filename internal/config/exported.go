@@ -1,0 +1,60 @@
+package config
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+)
+
+// What "fleet export" and "join" leave in a file that Nebula reads too.
+const (
+	// NeedsNebula19 is a value of local_range. Nebula reads that key only up to 1.8, and then quotes it as it refuses to start.
+	NeedsNebula19 = "the rules that 'laneway fleet export' wrote for this gateway need Nebula 1.9 or later"
+	// ReplacesKey is a map in pki. It makes the ca or cert beside it a stand-in for the host's own, while that has the CredentialDigest given.
+	ReplacesKey = "x-replaces"
+)
+
+func localRange(v value) (netip.Prefix, error) {
+	if v.text == NeedsNebula19 {
+		return netip.Prefix{}, nil
+	}
+	return prefix(v)
+}
+
+// CredentialDigest identifies the text that a value of pki.ca or pki.cert stands for.
+func CredentialDigest(value string) (_ string, err error) {
+	text := []byte(value)
+	if !IsInlinePEM(value) {
+		if text, err = ReadFile(value); err != nil {
+			return "", err
+		}
+	}
+	return fmt.Sprintf("sha256:%x", sha256.Sum256(text)), nil
+}
+
+// ownCredentials has the last pki.ca and pki.cert that were no stand-ins, by name.
+type ownCredentials map[string]*node
+
+// overrule is given each file in turn. Where the host has installed another credential, that takes its stand-in's place.
+func (own ownCredentials) overrule(r *report, file *node) {
+	pki := file.fields["pki"]
+	if pki == nil {
+		return
+	}
+	for _, name := range []string{"ca", "cert"} {
+		switch given, replaces := pki.fields[name], pki.fields[ReplacesKey]; {
+		case given == nil || given.isNull() || given.isZero():
+		case replaces == nil || replaces.fields[name] == nil:
+			own[name] = given
+		case own[name] != nil:
+			digest, err := CredentialDigest(own[name].text)
+			if err == nil && digest != replaces.fields[name].text {
+				pki.set(name, own[name])
+			} else if errors.Is(err, fs.ErrPermission) {
+				r.warn(own[name].problem("pki."+name, fmt.Sprintf("%v, so the one in %s is used", err, given.file)))
+			}
+		}
+	}
+}
