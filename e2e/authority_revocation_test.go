@@ -98,13 +98,14 @@ func TestAHostGoesOnFromTheStateThatTheFirstReleaseWithFleetsStored(t *testing.T
 		}
 		return nil
 	})
+	server.awaitFreshness(api.Confirmed)
 	check(t, f.lab.Partition([]*lab.Host{server.Host}, []*lab.Host{f.machine, f.lighthouse.Host}))
 
 	_, err = server.Run(t.Context(), f.binary, "-test", "-strict", "-config", server.dir)
 	check(t, err)
 	check(t, server.install(f.binary).upgrade())
 	if now := server.status().Host; now.Fleet.Serial != was.Fleet.Serial || now.BlocklistDigest != was.BlocklistDigest ||
-		now.Certificate.Fingerprint != was.Certificate.Fingerprint || now.Fleet.Freshness != api.Unconfirmed {
+		now.Certificate.Fingerprint != was.Certificate.Fingerprint || now.Fleet.Freshness != api.Unconfirmed || now.Fleet.LighthousesOnly {
 		t.Errorf("it had %+v, and has %+v", was, now)
 	}
 	check(t, f.lab.Heal())

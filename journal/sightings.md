@@ -30,7 +30,6 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 ## Found by reading
 
 - Nothing stops two authorities that run on two copies of a SQLite database, or on two PostgreSQL primaries.
-- A 0.2.0 lighthouse [is believed](starting-gate.md#beside-020) even if it is stale.
 - A packet that a host passes on by DNAT [can change transmit ring](forwarded-flows.md#what-is-left).
 
 ## Speed

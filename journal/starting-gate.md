@@ -13,7 +13,7 @@ Keeping the gate shut is easy. The work is in not locking rightful hosts out. Th
 | **Also all the lighthouses, compared** | Without the authority, one dead lighthouse keeps a restarted fleet shut |
 | Also any confirmed peer | It needs a tunnel that carries no data, and the revoked host is itself a confirmed peer |
 
-The comparison counts only after 10 s, since the authority may be starting too, and is the better source. A single lighthouse has nobody to compare with, so it opens when 0.2.0's did.
+The comparison counts only after 10 s, since the authority may be starting too, and is the better source. A single lighthouse has nobody to compare with, so it opens when 0.2.0's did, unless [its disk was empty](bugs/empty-lighthouse-confirms-itself.md).
 Only the lighthouses of the shared rules are required. A dead one in an adopted host's own `lighthouse.hosts` would otherwise hold that host for ever.
 
 A lighthouse's word counts once the host has fetched that policy. 0.2.0 counted it on hearing, and would have opened if the lighthouse died during the fetch.
@@ -42,7 +42,7 @@ With the authority and a lighthouse gone for good, a key on each of 900 hosts is
 ## Beside 0.2.0
 
 The byte that meant "starting" now means "not confirmed", and 0.2.0 reads the third value as that too. Its hosts still open after 10 s.
-Its lighthouses clear the byte after 10 s, confirmed or not. We believe them. Otherwise a host with no way to the authority, and only its own site's lighthouse, would be shut out by its upgrade.
+Its lighthouses clear the byte after 10 s, confirmed or not. At first we believed them, lest a host with only its own site's lighthouse be shut out by its upgrade. Since [an upgrade keeps the gate open](bugs/upgrade-shuts-a-confirmed-host.md), [we only compare policies with them](bugs/stale-old-lighthouse-is-believed.md).
 
 ## Load
 

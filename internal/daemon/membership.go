@@ -14,7 +14,6 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/agent"
-	"laneway/internal/fleet/gossip"
 	"laneway/internal/pki"
 	"laneway/internal/statedir"
 )
@@ -46,22 +45,29 @@ func (l *loaded) readFleet(path string, m pki.Material, before memory) error {
 	if info, err := os.Stat(path); dir == statedir.None && err == nil && info.IsDir() {
 		dir = statedir.Dir(filepath.Join(path, config.StateFolder)) // a member needs one, and its directory is its own
 	}
+	recallFrom := dir
+	if cfg.State.Dir == "" {
+		recallFrom = agent.NewestOf(dir, defaultStateDirs(path), m.Certs)
+	}
 	if cfg.Fleet.Policy == "" {
-		l.readLeftFleet(dir, m, before.fleet)
+		l.readLeftFleet(recallFrom, m, before.fleet)
 		return nil
 	}
 	state, err := agent.NewState(cfg.Fleet, m.Certs)
 	if err != nil {
 		return err
 	}
-	if state, err = state.Recall(dir); err != nil {
+	if state, err = state.Recall(recallFrom); err != nil {
 		l.warnings = append(l.warnings, "the fleet's last policy and certificate are forgotten: "+err.Error())
 	}
-	l.member = &membership{state: state.Keep(before.fleet), own: cfg, material: m, dir: dir, gate: before.gate, seen: &cmp.Or(before.history, new(history)).Certs}
-	if before.gate == nil || before.fleet != nil && !state.SameFleet(before.fleet) {
-		l.member.gate = agent.NewGate(gossip.Starting)
-	}
+	l.member = &membership{state: state.Keep(before.fleet), own: cfg, material: m, dir: dir, seen: &cmp.Or(before.history, new(history)).Certs}
+	l.member.gate = before.gateFor(l.member.state)
 	return nil
+}
+
+// defaultStateDirs lists those that this host may have had: under another -config, or before the machine had a place for them.
+func defaultStateDirs(path string) []statedir.Dir {
+	return append(statedir.Defaults(), statedir.Dir(filepath.Join(path, config.StateFolder)), statedir.Dir(filepath.Join(filepath.Dir(path), config.StateFolder)))
 }
 
 func (l *loaded) readLeftFleet(dir statedir.Dir, m pki.Material, state *agent.State) {

@@ -1,8 +1,10 @@
 package daemon
 
 import (
+	"context"
 	"fmt"
 
+	"laneway/internal/api"
 	"laneway/internal/config"
 	"laneway/internal/fleet/agent"
 	"laneway/internal/fleet/gossip"
@@ -17,6 +19,8 @@ type memory struct {
 	fleet      *agent.State
 	gate       *agent.Gate
 	history    *history
+	// reported stands in for fleet and gate after a predecessor that hands over neither. It is from that one's status.
+	reported *api.Fleet
 }
 
 func (c *inForce) memory() memory {
@@ -40,15 +44,38 @@ func (m memory) fleetToHandOver() *handover.Fleet {
 	return f
 }
 
-func inheritMemory(setup *handover.Setup) (memory, error) {
-	if setup.Fleet == nil { // 0.2.0 tells nothing of its fleet, and may have known more than the disk does
-		return memory{blocklists: setup.Blocklists, gate: agent.NewGate(gossip.Waiting)}, nil
+func inheritMemory(ctx context.Context, setup *handover.Setup) (memory, error) {
+	if setup.Fleet == nil { // 0.2.0 takes no policy while it waits for its successor, so its status stays true
+		m := memory{blocklists: setup.Blocklists, reported: new(api.Fleet)}
+		if s, err := api.NewClient(socketPathOf(setup.Descriptors.API)).Query(ctx, api.Query{NoPeers: true}); err == nil && s.Host.Fleet != nil {
+			m.reported = s.Host.Fleet
+		}
+		return m, nil
 	}
 	state, err := agent.Decode(setup.Fleet.State)
 	if err != nil {
 		return memory{}, fmt.Errorf("the fleet's state that was handed over: %w", err)
 	}
 	return memory{blocklists: setup.Blocklists, fleet: state, gate: agent.NewGate(gossip.Freshness(setup.Fleet.Freshness))}, nil
+}
+
+// gateFor returns the gate of a host that now has state.
+func (m memory) gateFor(state *agent.State) *agent.Gate {
+	switch {
+	case m.reported != nil:
+		return agent.NewGate(freshnessAfter(m.reported, state.Policy.Serial))
+	case m.gate == nil || !state.SameFleet(m.fleet):
+		return agent.NewGate(gossip.Starting)
+	}
+	return m.gate
+}
+
+// freshnessAfter lets a successor admit whom 0.2.0 did. It confirms nobody else by that, as 0.2.0 takes a stale lighthouse's word.
+func freshnessAfter(was *api.Fleet, serial uint64) gossip.Freshness {
+	if was.Freshness == api.Confirmed && was.UpdateError == "" && was.Serial == serial {
+		return gossip.Unconfirmed
+	}
+	return gossip.Waiting
 }
 
 // checkFleetSource refuses a successor that would admit a host which the fleet has revoked.

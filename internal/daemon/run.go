@@ -73,7 +73,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 		if old, err = upgrade.Join(); err != nil {
 			return err
 		}
-		if before, err = inheritMemory(&old.Setup); err != nil {
+		if before, err = inheritMemory(ctx, &old.Setup); err != nil {
 			return err
 		}
 		handedOver = old.History

@@ -50,12 +50,20 @@ func openControlSocket(c config.Control, id *pki.Identity) (*controlSocket, erro
 }
 
 func inheritControlSocket(fd int) (*controlSocket, error) {
-	addr, _ := unix.Getsockname(fd)
-	local, ok := addr.(*unix.SockaddrUnix)
-	if !ok {
+	path := socketPathOf(fd)
+	if path == "" {
 		return nil, errors.New("no control socket was handed over")
 	}
-	return &controlSocket{fd: fd, file: os.NewFile(uintptr(fd), "control.socket"), path: local.Name, shared: true}, nil
+	return &controlSocket{fd: fd, file: os.NewFile(uintptr(fd), "control.socket"), path: path, shared: true}, nil
+}
+
+// socketPathOf returns "" for what is no Unix socket.
+func socketPathOf(fd int) string {
+	addr, _ := unix.Getsockname(fd)
+	if local, ok := addr.(*unix.SockaddrUnix); ok {
+		return local.Name
+	}
+	return ""
 }
 
 // serve accepts requests until ctx ends. Those already accepted may finish later.

@@ -5,6 +5,7 @@
 package statedir
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -38,10 +39,7 @@ func Find(configured, configPath string) Dir {
 	if configured != "" {
 		return Dir(configured)
 	}
-	parent, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
-	if parent == "" {
-		parent = systemDir
-	}
+	parent := defaultParent()
 	if _, err := os.Stat(parent); err != nil {
 		return None
 	}
@@ -51,6 +49,20 @@ func Find(configured, configPath string) Dir {
 	}
 	label := strings.Trim(punctuation.ReplaceAllString(path[max(0, len(path)-maxLabel):], "-"), "-")
 	return Dir(filepath.Join(parent, fmt.Sprintf("%s-%.6x", label, sha256.Sum256([]byte(path)))))
+}
+
+func defaultParent() string {
+	parent, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
+	return cmp.Or(parent, systemDir)
+}
+
+// Defaults lists those of Find's directories that exist, whichever daemon's they are.
+func Defaults() (all []Dir) {
+	entries, _ := os.ReadDir(defaultParent()) // a host may have none
+	for _, e := range entries {
+		all = append(all, Dir(filepath.Join(defaultParent(), e.Name())))
+	}
+	return all
 }
 
 // Create makes the directory if it is missing. It refuses one in which another user could plant a file.

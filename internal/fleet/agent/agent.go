@@ -184,6 +184,20 @@ func (a *Agent) take(ctx context.Context, u *protocol.Update, known *policy.Sign
 	return blocks, cmp.Or(err, ctx.Err())
 }
 
+// caughtUp is for a host that has the policy of the authority, or of a lighthouse that can vouch for it.
+func (a *Agent) caughtUp(ctx context.Context) {
+	if state, _, _ := a.Daemon.InForce(); !state.blank {
+		return
+	}
+	a.Daemon.Change(ctx, func(enforce func(*State) error) {
+		state, _, _ := a.Daemon.InForce()
+		next := *state
+		next.blank = false
+		_ = enforce(&next) // it fails only if the daemon is stopping
+		a.storeSoon()
+	})
+}
+
 func (a *Agent) authorities() []config.HostPort {
 	state, cfg, _ := a.Daemon.InForce()
 	return state.authorities(cfg)

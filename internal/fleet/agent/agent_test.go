@@ -57,11 +57,32 @@ func TestAPolicyThatIsRefusedStillExpels(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, m := joinedUnder(t, fleet.Policy(1, 0)).withRevocationsOf(next).Apply(new(config.Config), pki.Material{}); !m.Expelled(c) {
-		t.Error("a certificate that is not on record is admitted")
+	joined := joinedUnder(t, fleet.Policy(1, 0))
+	running := joined.withRevocationsOf(next)
+	decoded, err := Decode(running.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, s := range map[string]*State{"running": running, "restarted or upgraded": joined.Keep(decoded), "with only the disk's": joined.Keep(decoded).Keep(joined)} {
+		if _, m := s.Apply(new(config.Config), pki.Material{}); !m.Expelled(c) {
+			t.Errorf("%s: a certificate that is not on record is admitted", name)
+		}
 	}
 }
 
+func TestAnEmptyDiskIsRememberedUntilTheHostHasCaughtUp(t *testing.T) {
+	joined, dir := joinedUnder(t, policytest.New().Policy(1, 0)), statedir.Dir(t.TempDir())
+	d := &fakeDaemon{state: joined}
+	a := New(Options{Daemon: d, Gate: new(Gate), Dir: dir})
+	for _, want := range []bool{true, false} {
+		a.store()
+		_, cfg, id := d.InForce()
+		if restarted, err := joined.Recall(dir); err != nil || restarted.role(cfg, id).Blank != want {
+			t.Errorf("after a restart it is blank: %t, %v", !want, err)
+		}
+		a.caughtUp(t.Context())
+	}
+}
 func TestAMemberClosesTheTunnelOfACertificateThatHasEnded(t *testing.T) {
 	if cfg, _ := joinedUnder(t, policytest.New().Policy(1, 0)).Apply(new(config.Config), pki.Material{}); !cfg.PKI.DisconnectInvalid {
 		t.Error("pki.disconnect_invalid: false is obeyed, so no revocation could end such a tunnel")

@@ -23,7 +23,7 @@ func (s *State) role(cfg *config.Config, id *pki.Identity) gossip.Role {
 	}
 	all := slices.DeleteFunc(slices.Concat(named, cfg.Lighthouse.Hosts), id.IsOwn)
 	slices.SortFunc(all, netip.Addr.Compare)
-	role := gossip.Role{Lighthouses: slices.Compact(all), IsLighthouse: slices.ContainsFunc(named, id.IsOwn), AdmitUnconfirmed: cfg.Fleet.AdmitUnconfirmed}
+	role := gossip.Role{Lighthouses: slices.Compact(all), IsLighthouse: slices.ContainsFunc(named, id.IsOwn), Blank: s.blank, AdmitUnconfirmed: cfg.Fleet.AdmitUnconfirmed}
 	if role.Required = role.Lighthouses; len(named) > 0 {
 		role.Required = slices.DeleteFunc(named, func(a netip.Addr) bool { return id.IsOwn(a) || slices.Contains(s.Policy.RevokedLighthouses, a) })
 	}
@@ -34,7 +34,7 @@ func (s *State) role(cfg *config.Config, id *pki.Identity) gossip.Role {
 func (a *Agent) gossip(ctx context.Context) {
 	state, _, _ := a.Daemon.InForce()
 	node := gossip.New(state.Policy, a.Gate.Freshness(), a.Daemon.Peers, time.Now())
-	timer, retry := time.NewTimer(0), time.Tick(protocol.PollTime)
+	timer, retry := time.NewTimer(0), time.NewTimer(0)
 	var unsent []gossip.Message
 	flush := func() {
 		if len(unsent) > 0 {
@@ -43,6 +43,9 @@ func (a *Agent) gossip(ctx context.Context) {
 		}
 	}
 	for {
+		if node.Freshness() == gossip.Confirmed {
+			a.caughtUp(ctx)
+		}
 		a.updateNode(node)
 		// Each Send waits for a turn of the daemon's control loop, and all of a site's hosts may be waiting for an answer.
 		if len(unsent) >= sendBatch || len(a.inbox) == 0 {
@@ -64,9 +67,10 @@ func (a *Agent) gossip(ctx context.Context) {
 			flush()
 		case <-a.synced:
 			node.Confirm()
-		case <-retry: // the cause may have gone, and no peer sends it twice
+		case <-retry.C: // the cause may have gone, and no peer sends it twice
 			state, _, _ := a.Daemon.InForce()
 			out.Fetched = state.newerRefused()
+			retry.Reset(protocol.PollTime)
 		case <-ctx.Done():
 			return
 		}

@@ -29,8 +29,10 @@ type State struct {
 	// kept has what other policies have blocked and this one does not, oldest first. A revocation is never undone, and
 	// a host cannot tell an entry that has expired from one that a restored database has lost.
 	kept []string
-	// refused is a newer policy of which only the revocations are in force, or nil. The disk has only its fingerprints.
+	// refused is a newer policy of which only the revocations are in force, or nil.
 	refused *policy.Signed
+	// blank says that the host has yet to catch up since it began with no stored state. It may have lost a policy that no other has.
+	blank bool
 }
 
 // stored is a State on disk, or in an upgrade.
@@ -39,6 +41,8 @@ type stored struct {
 	Certificate string   `json:"certificate"`
 	Replaces    string   `json:"replaces"`
 	Kept        []string `json:"kept,omitempty"`
+	Refused     []byte   `json:"refused,omitempty"`
+	Blank       bool     `json:"blank,omitempty"`
 }
 
 // NewState returns the state in which a host joined, from its own files.
@@ -48,12 +52,16 @@ func NewState(c config.Fleet, certs []cert.Certificate) (*State, error) {
 		return nil, fmt.Errorf("fleet.policy: %w", err)
 	}
 	certs = pki.ByVersion(certs)
-	return &State{Policy: pinned, certs: certs, configured: pki.EncodeCerts(certs...)}, nil
+	return &State{Policy: pinned, certs: certs, configured: pki.EncodeCerts(certs...), blank: true}, nil
 }
 
 // Encode returns what Decode reads.
 func (s *State) Encode() []byte {
-	data, _ := json.Marshal(stored{s.Policy.Bytes, s.certificate(), s.configured, s.kept}) // it holds only bytes and strings
+	to := stored{Policy: s.Policy.Bytes, Certificate: s.certificate(), Replaces: s.configured, Kept: s.kept, Blank: s.blank}
+	if p := s.newerRefused(); p != nil {
+		to.Refused = p.Bytes
+	}
+	data, _ := json.Marshal(to) // it holds nothing that could fail
 	return data
 }
 
@@ -67,12 +75,17 @@ func Decode(data []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &State{configured: from.Replaces}
+	s := &State{configured: from.Replaces, blank: from.Blank}
 	if s.Policy, err = policy.Open(from.Policy, header.Key); err != nil {
 		return nil, err
 	}
 	if from.Certificate != "" {
 		if s.certs, err = pki.ParseCerts([]byte(from.Certificate)); err != nil {
+			return nil, err
+		}
+	}
+	if from.Refused != nil {
+		if s.refused, err = policy.Open(from.Refused, header.Key); err != nil {
 			return nil, err
 		}
 	}
@@ -92,6 +105,25 @@ func Stored(dir statedir.Dir) (*State, error) {
 		return nil, fmt.Errorf("%s: %w", StoredAt(dir), err)
 	}
 	return s, nil
+}
+
+// NewestOf returns own, unless one of the others has a newer policy for the host that has certs.
+func NewestOf(own statedir.Dir, others []statedir.Dir, certs []cert.Certificate) statedir.Dir {
+	newest, serial := own, uint64(0)
+	for i, dir := range append([]statedir.Dir{own}, others...) {
+		if i > 0 && dir == own {
+			continue
+		}
+		// Whoever goes on to read it tells of an error.
+		if s, _ := Stored(dir); s != nil && s.Policy.Serial > serial && (dir == own || slices.ContainsFunc(certs, s.hasKeyOf)) {
+			newest, serial = dir, s.Policy.Serial
+		}
+	}
+	return newest
+}
+
+func (s *State) hasKeyOf(c cert.Certificate) bool {
+	return len(s.certs) > 0 && bytes.Equal(c.PublicKey(), s.certs[0].PublicKey())
 }
 
 // StoredAt returns the path of the file that Stored reads.
@@ -114,8 +146,11 @@ func (s *State) Keep(before *State) *State {
 	if !s.SameFleet(before) {
 		return s
 	}
-	next := *s.withPolicy(before.Policy).revoking(before.kept)
-	next.refused = before.refused
+	if s = s.withPolicy(before.Policy).revoking(before.kept); before.newerRefused() != nil {
+		s = s.withRevocationsOf(before.refused)
+	}
+	next := *s
+	next.blank = s.blank && before.blank
 	if before.configured == s.configured {
 		next.certs = before.certs
 	}
@@ -166,7 +201,7 @@ func (s *State) updated(u *protocol.Update) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the new certificate: %w", err)
 	}
-	if slices.ContainsFunc(certs, func(c cert.Certificate) bool { return !bytes.Equal(c.PublicKey(), s.certs[0].PublicKey()) }) {
+	if slices.ContainsFunc(certs, func(c cert.Certificate) bool { return !s.hasKeyOf(c) }) {
 		return nil, errors.New("the new certificate is for another key")
 	}
 	next := *s

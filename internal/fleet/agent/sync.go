@@ -78,6 +78,9 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 		return err
 	}
 	blocks, err := s.take(ctx, update, shown)
+	if blocks {
+		s.caughtUp(ctx)
+	}
 	if blocks && (!update.HasNews() || err != nil) { // what is refused would be news for ever
 		s.confirmed = true
 		signal(s.synced)

@@ -34,6 +34,8 @@ type Role struct {
 	// Required are those of them that must all answer, if none is confirmed.
 	Required     []netip.Addr
 	IsLighthouse bool
+	// Blank says that the host began with an empty disk, so that its own policy proves nothing.
+	Blank bool
 	// ShutOut says that the authority refuses this host, which so hears of no more policies.
 	ShutOut bool
 	// AdmitUnconfirmed ends the wait after MaxHold. A lighthouse passes that on to those that ask it.
@@ -91,6 +93,11 @@ func (n *Node) hasAnswered(lighthouse netip.Addr) bool {
 	return ok
 }
 
+// remembers reports whether a lighthouse has shown the policy that it had stored.
+func (n *Node) remembers(lighthouse netip.Addr) bool {
+	return n.hasAnswered(lighthouse) && n.answers[lighthouse].claim != claimBlank
+}
+
 // compared reports whether a lighthouse is known to have no policy that this host still seeks.
 func (n *Node) compared(lighthouse netip.Addr) bool {
 	if a, ok := n.answers[lighthouse]; ok {
@@ -125,7 +132,7 @@ func (n *Node) updateFreshness(now time.Time) {
 		next = Confirmed
 	case n.freshness == Starting && now.Before(n.startEnds): // the authority may be starting too
 		next = Starting
-	case comparedAll && (n.role.IsLighthouse || slices.ContainsFunc(n.role.Required, n.hasAnswered)):
+	case comparedAll && (n.role.IsLighthouse && !n.role.Blank || slices.ContainsFunc(n.role.Required, n.remembers)):
 		next = Confirmed
 	case n.role.AdmitUnconfirmed, told(claimWaived):
 		next = Unconfirmed
@@ -140,6 +147,8 @@ func (n *Node) claim() claim {
 		return claimConfirmed
 	case n.freshness > Waiting && n.role.AdmitUnconfirmed:
 		return claimWaived
+	case n.role.Blank:
+		return claimBlank
 	}
 	return claimUnconfirmed
 }

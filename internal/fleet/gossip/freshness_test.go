@@ -126,3 +126,33 @@ func TestALighthouseThatKnowsThatItIsBehindConfirmsNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestALighthouseOfTheFirstReleaseIsComparedButNotBelieved(t *testing.T) {
+	p, n := policytest.New().Policy(1, 0), newNetwork(1)
+	host := n.add(p, Starting, addr(1), addr(2))
+	for i, want := range []Freshness{Waiting, Confirmed} {
+		host.Handle(Message{Peer: addr(i + 1), Body: encode(kindAnnounce, announce{Header: p.Header})}, n.now)
+		if n.run(time.Minute); host.Freshness() != want {
+			t.Errorf("with %d of two answers, the host has freshness %d", i+1, host.Freshness())
+		}
+	}
+}
+
+func TestLighthousesWithEmptyDisksNeedOneThatRemembers(t *testing.T) {
+	for _, blanks := range [][]bool{{true}, {true, true}, {true, false}} {
+		p, n := policytest.New().Policy(1, 0), newNetwork(1)
+		for i, blank := range blanks {
+			node := n.add(p, Starting, []netip.Addr{addr(1 - i)}[:len(blanks)-1]...)
+			node.role.IsLighthouse, node.role.Blank = true, blank
+		}
+		if len(blanks) == 2 {
+			n.meet(0, 1)
+		}
+		n.run(time.Minute)
+		for i, node := range n.nodes {
+			if node.Holds() == slices.Contains(blanks, false) {
+				t.Errorf("of the empty disks %v, lighthouse %d has freshness %d", blanks, i, node.Freshness())
+			}
+		}
+	}
+}

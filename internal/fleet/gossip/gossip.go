@@ -111,7 +111,7 @@ func (n *Node) Met(peer netip.Addr) Output {
 }
 
 func (n *Node) announce(to netip.Addr, ask bool) Message {
-	return Message{Peer: to, Body: encode(kindAnnounce, announce{ask, n.claim(), n.current.Header})}
+	return Message{Peer: to, Body: append(encode(kindAnnounce, announce{ask, n.claim(), n.current.Header}), claimsChecked)}
 }
 
 // Handle takes a peer's message, and ignores one that it cannot read.
@@ -121,7 +121,10 @@ func (n *Node) Handle(m Message, now time.Time) Output {
 	}
 	switch m.Body[0] {
 	case kindAnnounce:
-		if a, _, ok := decode[announce](m.Body); ok {
+		if a, rest, ok := decode[announce](m.Body); ok {
+			if len(rest) == 0 {
+				a.Claim = claimUnconfirmed
+			}
 			return Output{Send: n.compare(m.Peer, a, now)}
 		}
 	case kindRequest:

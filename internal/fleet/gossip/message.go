@@ -38,7 +38,11 @@ const (
 	claimConfirmed claim = iota
 	claimUnconfirmed
 	claimWaived // it is unconfirmed, and its operator lets hosts go on with it
+	claimBlank  // it is unconfirmed, and has lost whatever it had stored
 )
+
+// claimsChecked follows an announce. Without it the sender is 0.2.0, which claims to be confirmed 10 s after any start.
+const claimsChecked = 1
 
 // announce states the sender's policy.
 type announce struct {
