@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"laneway/internal/fleet/admin"
 	"laneway/internal/lab"
@@ -115,4 +116,45 @@ func TestAFleetOfTheLastReleaseIsUpgradedAndRestoredHalfway(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (f *managedFleet) awaitStatus(good func(string) bool) {
+	f.t.Helper()
+	eventually(f.t, patience, func() error {
+		if out := f.run("status"); !good(out) {
+			return fmt.Errorf("the status is:\n%s", out)
+		}
+		return nil
+	})
+}
+
+func TestAnExpiredLighthouseOfTheLastReleaseStartsUnderOurAuthority(t *testing.T) {
+	t.Parallel()
+	released, err := binaries.Released(firstWithFleets)
+	check(t, err)
+	f := newFleetOf(t, released, lab.Options{})
+	south := f.addMachine(lab.HostOptions{Name: "south"}).join(f.token("--lifetime", "30s", "--groups", "admin"))
+	f.editRules("  north:", "  south:", "--force")
+	f.authority.Kill()
+	f.lighthouse.daemon.Kill()
+	f.binary = software(t, ours).Binary
+	f.serve()
+	south.startProgram(released)
+	f.awaitOnline(south)
+	f.awaitStatus(func(out string) bool { return !strings.Contains(out, "No lighthouse follows") })
+	f.authority.Kill()
+	south.daemon.Kill()
+	time.Sleep(31 * time.Second)
+
+	f.serve()
+	f.awaitStatus(func(out string) bool { return strings.Contains(out, "let south reach the authority") })
+	south.startProgram(released)
+	eventually(t, patience, func() error {
+		if c := south.status().Host.Certificate; !slices.Equal(c.Groups, []string{"admin"}) {
+			return fmt.Errorf("it has %+v", c)
+		}
+		return nil
+	})
+	_, err = f.enrol("new", f.token())
+	check(t, err)
 }

@@ -53,5 +53,5 @@ In three runs of 120 s, with 106 faults of which 27 took the database back, none
 ## Limits
 
 - A snapshot from before any lighthouse kept a ledger, or from while all were waived, waits for none. A ledger that comes later begins a round.
-- A ledger that goes back to an old copy together with the database cannot be told from a sound one, nor can an emptied one beside a snapshot.
-- Nothing fences two SQLite authorities of one fleet, or two PostgreSQL primaries, that run at once.
+- A ledger that goes back with the database in [a disk's snapshot](bugs/snapshot-before-a-lighthouse-grants.md) cannot be told from a sound one, nor can an emptied one beside a snapshot.
+- Two databases of one fleet are kept apart by [a ballot](bugs/two-databases-both-grant.md).

@@ -1,4 +1,4 @@
-# Open: an expired 0.2.0 lighthouse stops an upgraded fleet's grants
+# An expired 0.2.0 lighthouse stopped an upgraded fleet's grants
 
 **Found by** a tester, a model: `v2-expired-old-lighthouse-stops-the-fleet`. It came with [the rounds](../fleet-rounds.md).
 
@@ -6,6 +6,12 @@
 
 **Cause.** The authority gives out no certificate until a ledger has it, and 0.2.0 stores nothing until it has a valid certificate.
 
-**Not tried.** The refusal could say to upgrade the lighthouse. If the certificate were given out first, a restore could forget it.
+**Fix.** Such a lighthouse is sent a stopgap: a certificate of 5 minutes with no groups. It starts, stores the ledger, and then gets its renewal.
+It has no groups because only its own ledger may know of its demotion. It waits for every other lighthouse that is not stranded too, because one may know of its revocation.
+Giving out the real renewal was dropped: a restore could forget that for a year.
 
-**Test.** `TestAnExpiredLighthouseThatOffersNoLedgerIsRenewed`, as an expected failure. It makes the request by hand, and runs no 0.2.0.
+0.2.0 also asks only once. So an expired host is no longer sent a new policy a few milliseconds ahead of its certificate.
+
+**Cost.** That start takes 3 s. A restore within the 5 minutes can forget the stopgap.
+
+**Tests.** `TestAnExpiredLighthouseThatOffersNoLedgerIsRenewed`, `TestAnExpiredLighthouseGetsNothingWhileAnotherMayKnowItRevoked`, and with the real 0.2.0, `TestAnExpiredLighthouseOfTheLastReleaseStartsUnderOurAuthority`.

@@ -174,7 +174,7 @@ func (f *fleet) publish(head int64, reissued ...*store.Host) error {
 	if err != nil {
 		return fmt.Errorf("no host has the change yet, so run this again later: %w", err)
 	}
-	unconfirmed := f.confirm(head)
+	unconfirmed := notYetSafe(f.Confirm(f.ctx, head))
 	tally, err := f.AwaitSerial(f.ctx, serial, hostsTime, reissued...)
 	if err != nil {
 		return err
@@ -184,8 +184,8 @@ func (f *fleet) publish(head int64, reissued ...*store.Host) error {
 	return unconfirmed
 }
 
-func (f *fleet) confirm(head int64) error {
-	if err := f.Confirm(f.ctx, head); err != nil {
+func notYetSafe(err error) error {
+	if err != nil {
 		return fmt.Errorf("this is not yet safe, so run it again later: %w", err)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"laneway/internal/fleet/ledger"
 	"laneway/internal/fleet/store"
+	"laneway/internal/pki"
 	"laneway/internal/statedir"
 )
 
@@ -135,4 +136,50 @@ func TestAnAuthorityThatHasMovedSaysSoWhileItWaits(t *testing.T) {
 	check(t, north.load())
 	north.start().await("given a policy with the address", func() bool { return north.knows(r) })
 	wantText(t, r.run("status"), "let south reach the authority")
+}
+
+// expiredLighthouse returns south, which keeps the ledger and has been off for too long.
+func (r *rig) expiredLighthouse() *host {
+	r.ahead.Store(int64(-2 * time.Minute))
+	defer r.ahead.Store(0)
+	south := r.promote(r.add("south", "--lifetime", "1m", "--groups", "admin"))
+	south.stop()
+	return south
+}
+
+// As it starts, 0.2.0 asks once for a certificate, before it opens its ledger.
+func TestAnExpiredLighthouseThatOffersNoLedgerIsRenewed(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*rig){"granting": func(*rig) {}, "restarted": func(r *rig) { r.stop(); r.serve() }} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t).serve()
+			south := r.expiredLighthouse()
+			meanwhile(r)
+			old, request := south.client()
+			update, err := old.Sync(t.Context(), request)
+			check(t, err)
+			stopgap := certIn(t, update.Certificate)
+			if wantGroups(t, update.Certificate); !south.admits(stopgap) || time.Until(stopgap.NotAfter()) > 5*time.Minute {
+				t.Errorf("it is given %v", stopgap)
+			}
+			south.renewAtStart()
+			wantGroups(t, pki.EncodeCerts(south.cert()), "admin")
+			if r.run("revoke", "south"); !r.policy().Blocks(stopgap) {
+				t.Error("a revocation misses the certificate that it started with")
+			}
+		})
+	}
+}
+
+func TestAnExpiredLighthouseGetsNothingWhileAnotherMayKnowItRevoked(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, south, backup := r.lighthouse(), r.expiredLighthouse(), r.backUp()
+	r.run("revoke", "south")
+	north.stop()
+	r.restore(backup).serve()
+	old, request := south.client()
+	_, err := old.Sync(t.Context(), request)
+	wantError(t, err, "let north and south reach")
 }

@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/ledger"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
@@ -36,6 +39,16 @@ func (h *host) copyState() (rollBack func()) {
 	return func() {
 		h.stop()
 		check(h.rig.t, errors.Join(os.RemoveAll(state), os.Rename(old, state), h.load()))
+	}
+}
+
+// snapshotState is copyState for a snapshot of the disk, which leaves the ledger the same file.
+func (h *host) snapshotState() (rollBack func()) {
+	putCopyBack, original := h.copyState(), filepath.Join(h.dir, ledger.FileName)
+	check(h.rig.t, os.Link(h.ledgerFile(), original))
+	return func() {
+		putCopyBack()
+		check(h.rig.t, os.Rename(write(h.rig.t, original, read(h.rig.t, h.ledgerFile())), h.ledgerFile()))
 	}
 }
 
@@ -251,7 +264,7 @@ func TestAPolicyThatNamesAnotherLighthouseBeginsARound(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).serve()
 	north, server, early := r.lighthouse(), r.add("server").start(), r.token()
-	snapshot, rollBack := r.snapshot(), north.copyState()
+	snapshot, rollBack := r.snapshot(), north.snapshotState()
 	r.secondLighthouse().stop()
 	server.stop()
 	rollBack()
@@ -261,4 +274,97 @@ func TestAPolicyThatNamesAnotherLighthouseBeginsARound(t *testing.T) {
 	server.start().await("heard", func() bool { return len(query(r, (*store.Tx).Rules).Lighthouses) == 2 })
 	_, err := r.applicant(early).join(t.Context(), "early")
 	wantError(t, err, "database is the newest: let .* reach the authority")
+}
+
+func TestTrustDatabaseOutlastsAnotherLighthousesReturn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, south := r.twoLighthouses()
+	backup := r.backUp()
+	r.add("late")
+	r.awaitEveryLedger()
+	south.stop()
+	r.restoreWithoutLedger(backup, north)
+	r.awaitSigning()
+	r.stop()
+	r.serve()
+	south.launch()
+	south.await("done with handing back", func() bool { return r.row("late").Joined })
+	r.run("policy")
+}
+
+func TestASnapshotsWaiverEndsIfItsLighthouseHasReturnedSince(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, south := r.twoLighthouses()
+	leaked := r.token()
+	r.restoreWithoutLedger(r.dir, north)
+	r.awaitSigning()
+	snapshot := r.snapshot()
+	north.start().await("a keeper again", func() bool { return len(query(r, (*store.Tx).Keepers)) == 2 })
+	r.awaitEveryLedger()
+	south.stop()
+	r.run("token", "withdraw", leaked)
+	north.stop()
+	r.restore(snapshot).serve()
+	south.start()
+	r.signsNothing(leaked)
+}
+
+func TestALedgerThatIsRestoredWithTheDatabaseDoesNotVouchForIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.isOwn = func(netip.Addr) bool { return false }
+	north := r.serve().lighthouse()
+	r.run("policy", "--force", r.rules("192.0.2.1", netip.MustParseAddrPort(r.listen).Addr().String()))
+	south, leaked := r.restoreFirstMachine(north.copyState)
+	r.serve()
+	north.start()
+	r.signsNothing(leaked)
+	wantText(t, r.run("status"), "north .* restored copy.*--trust-database")
+	south.launch()
+	wantError(t, r.newHost().tryJoin(leaked), "has been withdrawn")
+}
+
+func TestALedgerThatWasMovedVouchesOnceItIsFilledAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north := r.lighthouse()
+	north.copyState()()
+	north.launch()
+	north.await("given the rows again", func() bool {
+		l, err := ledger.Open(t.Context(), north.ledgerFile())
+		return err == nil && l.Close() == nil && !l.Copied()
+	})
+	r.stop()
+	r.serve().run("policy")
+}
+
+// restoreFirstMachine takes the database and north back to before south existed, and before a token was withdrawn. It leaves all three stopped.
+func (r *rig) restoreFirstMachine(saveNorth func() (rollBack func())) (south *host, leaked string) {
+	leaked = r.token()
+	snapshot, rollBack := r.snapshot(), saveNorth()
+	south = r.secondLighthouse()
+	r.run("token", "withdraw", leaked)
+	south.stop()
+	rollBack()
+	r.restore(snapshot)
+	return south, leaked
+}
+
+func TestAMachineThatVouchesForItselfListensForOthersFirst(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north := r.lighthouse()
+	south, leaked := r.restoreFirstMachine(north.snapshotState)
+	f, err := open(r.command())
+	check(t, err)
+	last := *query(r, (*store.Tx).Authorities)[0]
+	last.Seen = last.Seen.Add(-time.Hour) // the snapshot's age
+	check(t, errors.Join(f.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.PutAuthority(last) }), f.Store.Close()))
+	r.serve()
+	north.launch()
+	r.signsNothing(leaked) // a lighthouse may be so long between two tries
+	south.launch()
+	wantError(t, r.newHost().tryJoin(leaked), "has been withdrawn")
 }

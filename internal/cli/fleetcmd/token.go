@@ -161,8 +161,11 @@ func withdrawToken(f *fleet, args []string) error {
 	if err != nil {
 		return err
 	}
-	if err := f.confirm(head); err != nil {
-		return err
+	if err := f.AwaitSigning(f.ctx); err != nil { // until then, an authority on another copy of the database may honour it
+		return notYetSafe(err)
+	}
+	if err := f.Confirm(f.ctx, head); err != nil {
+		return notYetSafe(err)
 	}
 	f.say("Token %s is withdrawn, after %d of its %d uses.", token.ID(), token.Used, token.Uses)
 	return nil

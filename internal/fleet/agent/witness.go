@@ -41,7 +41,7 @@ func (w *witness) sync(ctx context.Context, client *protocol.Client, state *Stat
 		}
 	}
 	if w.ledger != nil {
-		r.Ledger, r.LedgerEmpty = new(w.ledger.Seq()), w.ledger.Empty()
+		r.Ledger, r.LedgerEmpty, r.LedgerCopied = new(w.ledger.Seq()), w.ledger.Empty(), w.ledger.Copied()
 	}
 	update, err := client.Sync(ctx, r)
 	switch {

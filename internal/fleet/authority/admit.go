@@ -32,6 +32,11 @@ func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from cal
 	}
 	member := h != nil && h.Membership != nil
 	unfinished := member && j.Certificate == "" // its join is on record, but it never got the reply
+	if unfinished {
+		if err := checkNotOvertaken(tx, h, token); err != nil {
+			return nil, err
+		}
+	}
 	if member && h.Membership.Token == hash && (!unfinished || token != nil && !token.Withdrawn) {
 		a.failures.count(from.addr.Addr())
 		return h, checkKeepsName(h, j)
@@ -58,6 +63,29 @@ func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from cal
 		return nil, err
 	}
 	return h, tx.PutHost(h)
+}
+
+// checkNotOvertaken is for a join that was never confirmed, so that another copy of the database may have given out the same.
+func checkNotOvertaken(tx *store.Tx, h *store.Host, token *store.Token) error {
+	at, atErr := tx.HostsAt(h.Current.Addrs[0])
+	named, namedErr := tx.HostsNamed(h.Current.Name)
+	joined, err := tx.JoinedWith(h.Membership.Token)
+	if err := cmp.Or(atErr, namedErr, err); err != nil {
+		return err
+	}
+	const overtaken = "this host's join was not finished, and its %s has gone to another host since: join again with another name, in an empty directory"
+	switch rival := func(other *store.Host) bool {
+		return other.ID != h.ID && !other.ShutOut() && other.Source == store.Chosen
+	}; {
+	case h.Membership.Adopted:
+	case slices.ContainsFunc(at, rival):
+		return forbid(overtaken, "address")
+	case slices.ContainsFunc(named, rival):
+		return forbid(overtaken, "name")
+	case token != nil && token.Hash == h.Membership.Token && joined > token.Uses:
+		return forbid(overtaken, "token")
+	}
+	return nil
 }
 
 func checkToken(t *store.Token, now time.Time) error {

@@ -45,6 +45,7 @@ type authority struct {
 	failures    failures
 	witnesses   witnesses
 	invitations invitations
+	stranded    stranded
 
 	standing watched[standing]
 	// head is the database's when it was last read, and confirmed how far the ledgers had that.
@@ -58,6 +59,8 @@ type authority struct {
 	nudges   int64           // the database's count of them by then
 	// publishFrom is when a policy may be signed in a round that is not over.
 	publishFrom time.Time
+	// rollCallEnds is when the running hosts will have found this run.
+	rollCallEnds time.Time
 	// servingSince is when, by Options.Now, hosts last could not have had their renewals.
 	servingSince time.Time
 }
@@ -66,8 +69,13 @@ type authority struct {
 func Serve(ctx context.Context, listener net.Listener, o Options) error {
 	a := &authority{
 		Options: o, row: store.Authority{ID: rand.Text(), Addresses: o.Addresses},
-		presence: presence{hosts: map[string]*visitor{}}, witnesses: witnesses{lastPages: map[string]lastPage{}, unwritten: map[string]progress{}},
+		presence: presence{hosts: map[string]*visitor{}}, witnesses: newWitnesses(), stranded: stranded{stopgaps: map[string]string{}},
 	}
+	away, err := store.Read(ctx, o.Store, absence)
+	if err != nil {
+		return err
+	}
+	a.rollCallEnds = time.Now().Add(min(away, rollCall)) // hosts back off for no longer than they have been failing
 	if o.TrustDatabase {
 		last, err := store.Read(ctx, o.Store, func(tx *store.Tx) (*policy.Signed, error) { return tx.Policy(o.Keys.Public(), nil) })
 		if err != nil {
@@ -83,7 +91,7 @@ func Serve(ctx context.Context, listener net.Listener, o Options) error {
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.serveHTTPS(running, listener) })
 	group.Go(func() error { a.follow(running); return nil })
-	err := group.Wait()
+	err = group.Wait()
 	a.signOff(context.WithoutCancel(ctx))
 	return err
 }

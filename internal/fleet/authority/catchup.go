@@ -65,10 +65,10 @@ func (a *authority) catchUp(tx *store.Tx) (standing, error) {
 		if err != nil {
 			return standing{}, err
 		}
+		if !answers.Complete() && !a.waiver.grants() || a.callsRoll(answers) {
+			return a.meanwhile(tx, round, answers)
+		}
 		if !answers.Complete() {
-			if !a.waiver.grants() {
-				return a.meanwhile(tx, round, answers)
-			}
 			a.Log.Warn("The database is trusted without the word of every lighthouse", "silent", answers.Silent, "emptied", answers.Emptied)
 		}
 		if err := tx.EndRound(round, a.Now()); err != nil {
@@ -76,6 +76,12 @@ func (a *authority) catchUp(tx *store.Tx) (standing, error) {
 		}
 	}
 	return standing{stage: granting, round: round.ID}, tx.ForgetRevoking()
+}
+
+// callsRoll reports whether the authority still listens for a host or lighthouse that knows more. It
+// must if only its own machine vouches for the database, since a snapshot takes all of that back together.
+func (a *authority) callsRoll(answers store.Answers) bool {
+	return !answers.Independent && time.Now().Before(a.rollCallEnds)
 }
 
 // currentRound begins one as the authority starts, as another server takes over, and if the database has gone back.
@@ -117,7 +123,7 @@ func (a *authority) meanwhile(tx *store.Tx, round store.Round, answers store.Ans
 	case last.round != round.ID || !answers.Vouched && !urgent:
 		a.publishFrom = time.Now().Add(secondOpinion)
 	case time.Now().Before(a.publishFrom):
-	case answers.Vouched && !answers.OnlyBeside && !restored:
+	case answers.Vouched && !answers.OnlyBeside && !restored && !a.callsRoll(answers):
 		s.stage = vouched
 	default:
 		s.stage = suspecting

@@ -26,12 +26,21 @@ type invitation struct {
 	position int64
 	// behind says that the database has been at that position, and so has whatever a damaged record said.
 	behind bool
+	copied bool // see Sync.LedgerCopied
 	// The records that have come so far.
 	opened, damaged int
 }
 
+// invitation is told whether the database has been at the ledger's position.
+func (r *syncRequest) invitation(round store.Round, included bool) invitation {
+	return invitation{round: round.ID, position: *r.Ledger, behind: included && *r.Ledger != 0, copied: r.LedgerCopied}
+}
+
 func (i invitation) answer() store.Answer {
-	if i.damaged > 0 && !i.behind {
+	switch {
+	case i.copied:
+		return store.Copied
+	case i.damaged > 0 && !i.behind:
 		return store.Damaged
 	}
 	return store.Whole
@@ -82,7 +91,7 @@ func (a *authority) wantsLedger(tx *store.Tx, r *syncRequest) (bool, error) {
 	if included && (answered || r.host == nil) { // a stranger's answer has nowhere to be noted
 		return false, nil
 	}
-	a.invitations.put(r.from, invitation{round: round.ID, position: *r.Ledger, behind: included && *r.Ledger != 0})
+	a.invitations.put(r.from, r.invitation(round, included))
 	return true, nil
 }
 
@@ -176,6 +185,9 @@ func (a *authority) takePage(ctx context.Context, from caller, r *protocol.Resto
 		}
 		return a.putAnswer(tx, from, i.round, i.answer())
 	})
+	if err == nil {
+		a.witnesses.noteMerged(from)
+	}
 	if err != nil || protocol.IsLastPage(r.Records) {
 		i = invitation{}
 	}
@@ -210,12 +222,12 @@ func (a *authority) mergeRows(tx *store.Tx, from caller, rows []store.Row) error
 			return err
 		}
 	}
-	if tx.Head() == before {
-		return nil
+	if err := tx.EndWaivers(rows); err != nil || tx.Head() == before {
+		return err
 	}
 	a.Log.Warn("A host has handed back changes that the database lacked", "from", from.addr)
 	if err := tx.Block(nil); err != nil { // the rows may have brought the certificates of bare fingerprints
 		return err
 	}
-	return tx.Suspect()
+	return tx.SetRestored(true)
 }

@@ -57,10 +57,23 @@ func (a *authority) sync(ctx context.Context, from caller, s *protocol.Sync) (_ 
 		return nil, protocol.Refuse(http.StatusBadRequest, "certificate: %v", err)
 	}
 	for {
-		if update, err := a.syncInRound(ctx, r); !errors.Is(err, errNewRound) {
-			return update, err
+		update, err := a.syncInRound(ctx, r)
+		if errors.Is(err, errNewRound) {
+			continue
 		}
+		if a.isStranded(r, update, err) {
+			if stopgap, err := a.stopgap(ctx, from); err != nil {
+				a.Log.Warn("Cannot sign for a lighthouse whose certificate has expired", "from", from.addr, "error", err)
+			} else if stopgap != "" {
+				return &protocol.Update{Certificate: stopgap}, nil
+			}
+		}
+		return update, err
 	}
+}
+
+func (r *syncRequest) expired(now time.Time) bool {
+	return slices.ContainsFunc(r.certs, func(c cert.Certificate) bool { return now.After(c.NotAfter()) })
 }
 
 func (a *authority) inForce(h policy.Header) bool {
@@ -126,7 +139,7 @@ func (a *authority) awaitNews(ctx context.Context, r *syncRequest, round string)
 		update, err := a.news(ctx, r, s)
 		if err != nil {
 			return nil, err
-		} else if r.isAnswered(update, s) {
+		} else if r.isAnswered(update, s, a.Now()) {
 			return update, r.excuse(update, s, a.Now())
 		}
 		if r.withheld == nil {
@@ -167,10 +180,7 @@ func (r *syncRequest) readHost(tx *store.Tx) (err error) {
 // news returns what the host can be given now.
 func (a *authority) news(ctx context.Context, r *syncRequest, s standing) (update *protocol.Update, err error) {
 	update = &protocol.Update{}
-	if s.stage == waiting {
-		return update, nil
-	}
-	if s.edition.Serial > r.header.Serial {
+	if s.stage != waiting && s.edition.Serial > r.header.Serial {
 		update.Policy = s.edition.Bytes
 	}
 	if s.stage == granting {
@@ -181,7 +191,7 @@ func (a *authority) news(ctx context.Context, r *syncRequest, s standing) (updat
 			return nil, err
 		}
 	}
-	if r.Ledger != nil && slices.ContainsFunc(r.host.Current.Addrs, s.edition.Rules.IsLighthouse) {
+	if r.Ledger != nil {
 		err = a.addRecords(ctx, update, r)
 	}
 	return update, err
@@ -210,10 +220,12 @@ func (a *authority) addCertificate(ctx context.Context, u *protocol.Update, r *s
 }
 
 // isAnswered reports whether an update is worth sending before the timeout.
-func (r *syncRequest) isAnswered(u *protocol.Update, s standing) bool {
+func (r *syncRequest) isAnswered(u *protocol.Update, s standing, now time.Time) bool {
 	switch {
 	case u.Certificate != "" || u.Records != nil || u.WantLedger:
 		return true
+	case r.withheld != nil && r.Ledger == nil && r.expired(now): // as it starts, 0.2.0 asks only once
+		return false
 	case u.Policy != nil: // one that blocks the host's certificate had better come with the next
 		return r.withheld == nil || !slices.ContainsFunc(r.certs, s.edition.Blocks)
 	}
@@ -222,7 +234,7 @@ func (r *syncRequest) isAnswered(u *protocol.Update, s standing) bool {
 
 // excuse takes the place of an empty update, which tells a host that it has the newest policy and is owed no certificate.
 func (r *syncRequest) excuse(u *protocol.Update, s standing, now time.Time) error {
-	expired := slices.ContainsFunc(r.certs, func(c cert.Certificate) bool { return now.After(c.NotAfter()) })
+	expired := r.expired(now)
 	switch {
 	case u.HasNews():
 	case s.stage < vouched || expired && s.stage < granting:

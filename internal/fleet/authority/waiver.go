@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/store"
 )
 
 // rollCall is how long the running hosts take to find an authority whose address they have, and to show it what they know.
@@ -34,4 +35,13 @@ func (w *waiver) publishes() bool { return !w.began.IsZero() && time.Since(w.beg
 // grants comes later at a new address, which the hosts must first learn from what is published.
 func (w *waiver) grants() bool {
 	return w.publishes() && (w.known.Load() || time.Since(w.began) >= rollCall+secondOpinion+rollCall)
+}
+
+// absence returns for how long no authority has run on the database, or 0 if none ever has.
+func absence(tx *store.Tx) (time.Duration, error) {
+	all, err := tx.Authorities()
+	if len(all) == 0 {
+		return 0, err
+	}
+	return time.Since(slices.MaxFunc(all, func(a, b *store.Authority) int { return a.Seen.Compare(b.Seen) }).Seen).Abs(), err
 }

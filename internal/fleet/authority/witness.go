@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -20,6 +21,28 @@ type witnesses struct {
 	// once it is stored, since a row that changes again moves to a later one.
 	lastPages map[string]lastPage
 	unwritten map[string]progress
+	// merged has the connection on which each last had no row that the database lacks.
+	merged map[string]netip.AddrPort
+}
+
+func newWitnesses() witnesses {
+	return witnesses{lastPages: map[string]lastPage{}, unwritten: map[string]progress{}, merged: map[string]netip.AddrPort{}}
+}
+
+func (w *witnesses) noteMerged(from caller) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.merged) >= maxConnections {
+		clear(w.merged)
+	}
+	w.merged[from.id()] = from.addr
+}
+
+// reconnected reports whether a lighthouse may have been with another copy of the database since noteMerged.
+func (w *witnesses) reconnected(from caller) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.merged[from.id()] != from.addr
 }
 
 // lastPage ends with the record numbered seq, and was read when the database was at head.
@@ -71,14 +94,10 @@ func (a *authority) putProgress(tx *store.Tx, host string, p progress) error {
 	if err != nil {
 		return err
 	}
-	if !h.Witness {
-		h.Witness = true
-		if err := tx.PutHost(h); err != nil {
-			return err
-		}
-		l.Since = tx.Head()
+	if err := tx.Enlist(h, &l); err != nil {
+		return err
 	}
-	l.Stored, l.Waived = max(l.Stored, p.head), false
+	l.Stored = max(l.Stored, p.head)
 	if l.BesideDatabase, err = a.besideDatabase(tx, h, p.from); err != nil {
 		return err
 	}
@@ -112,32 +131,49 @@ func recordLabel(id string) string { return "record " + id }
 // addRecords gives a lighthouse its next page. That replaces records, so the database must first have all of them.
 func (a *authority) addRecords(ctx context.Context, u *protocol.Update, r *syncRequest) error {
 	return a.Store.View(ctx, func(tx *store.Tx) error {
-		round, err := tx.Round()
-		if err != nil || round.ID == "" || r.LedgerEmpty && !round.Over { // it would then vouch for what it was given
+		round, roundErr := tx.Round()
+		rules, rulesErr := tx.Rules()
+		l, err := tx.Ledger(r.from.id())
+		if err := cmp.Or(roundErr, rulesErr, err); err != nil || !slices.ContainsFunc(r.host.Current.Addrs, rules.IsLighthouse) {
 			return err
+		}
+		if round.ID == "" || !round.Over && !l.Vouches(round) { // it would then vouch for what it was given
+			return nil
 		}
 		if u.WantLedger, err = a.wantsLedger(tx, r); err != nil || u.WantLedger {
 			return err
 		}
-		seq := *r.Ledger
-		a.witnesses.hear(r.from, seq)
-		rows, err := tx.RowsAfter(seq)
+		if r.LedgerEmpty {
+			a.witnesses.noteMerged(r.from)
+		}
+		// A ledger that is being filled again holds later rows than its position shows.
+		if u.WantLedger = a.witnesses.reconnected(r.from) && (r.LedgerCopied || *r.Ledger < max(l.Stored, round.Head)); u.WantLedger {
+			a.invitations.put(r.from, r.invitation(round, true))
+			return nil
+		}
+		return a.addPage(tx, u, r)
+	})
+}
+
+func (a *authority) addPage(tx *store.Tx, u *protocol.Update, r *syncRequest) error {
+	seq := *r.Ledger
+	a.witnesses.hear(r.from, seq)
+	rows, err := tx.RowsAfter(seq)
+	if err != nil {
+		return err
+	}
+	for i, size := 0, 0; i < len(rows) && size < protocol.PageBytes; i++ {
+		plain, err := json.Marshal(rows[i])
 		if err != nil {
 			return err
 		}
-		for i, size := 0, 0; i < len(rows) && size < protocol.PageBytes; i++ {
-			plain, err := json.Marshal(rows[i])
-			if err != nil {
-				return err
-			}
-			id := string(rows[i].Table) + "/" + rows[i].ID
-			u.Records = append(u.Records, protocol.Record{ID: id, Seq: rows[i].Seq, Until: rows[i].DropAt, Sealed: a.Keys.Seal(recordLabel(id), plain)})
-			seq, size = rows[i].Seq, size+len(plain)
-		}
-		if len(u.Records) == len(rows) && len(rows) < store.PageRows {
-			a.witnesses.sent(r.from.id(), lastPage{seq, tx.Head()})
-			a.witnesses.hear(r.from, *r.Ledger) // the page may be empty
-		}
-		return nil
-	})
+		id := string(rows[i].Table) + "/" + rows[i].ID
+		u.Records = append(u.Records, protocol.Record{ID: id, Seq: rows[i].Seq, Until: rows[i].DropAt, Sealed: a.Keys.Seal(recordLabel(id), plain)})
+		seq, size = rows[i].Seq, size+len(plain)
+	}
+	if len(u.Records) == len(rows) && len(rows) < store.PageRows {
+		a.witnesses.sent(r.from.id(), lastPage{seq, tx.Head()})
+		a.witnesses.hear(r.from, *r.Ledger) // the page may be empty
+	}
+	return nil
 }

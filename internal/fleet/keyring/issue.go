@@ -69,6 +69,15 @@ func (k *Keyring) Reissue(trust *store.Trust, h *store.Host, now time.Time, chan
 	return k.Issue(trust, h, subjects, lifetime, now)
 }
 
+// WithoutGroups returns the PEM of a host's certificates, signed again with none. They are on record, but renewals do not copy them.
+func (k *Keyring) WithoutGroups(trust *store.Trust, h *store.Host, lifetime time.Duration, now time.Time) (string, error) {
+	spare := *h
+	spare.Membership = &store.Membership{Lifetime: lifetime}
+	err := k.Reissue(trust, &spare, now, func(subject *cert.TBSCertificate) { subject.Groups = nil })
+	h.Issued = spare.Issued
+	return spare.Certificate, err
+}
+
 // Lifetime returns the duration for which a certificate was signed, if it was backdated as ours are.
 func Lifetime(c cert.Certificate) time.Duration {
 	whole := c.NotAfter().Sub(c.NotBefore())

@@ -6,7 +6,11 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
+	"os"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
@@ -18,13 +22,16 @@ const FileName = "fleet-ledger-1.db"
 const schema = `
 CREATE TABLE IF NOT EXISTS records (id TEXT PRIMARY KEY, drop_at INTEGER NOT NULL, sealed BLOB NOT NULL);
 CREATE INDEX IF NOT EXISTS records_by_drop_at ON records (drop_at);
-CREATE TABLE IF NOT EXISTS position AS SELECT 0 AS seq;`
+CREATE TABLE IF NOT EXISTS position AS SELECT 0 AS seq;
+CREATE TABLE IF NOT EXISTS written_in AS SELECT '' AS file;`
 
 // Ledger is an SQLite file of sealed records.
 type Ledger struct {
 	db    *sql.DB
 	seq   int64
 	empty bool
+	// file is the identity of this one, and writtenIn that of the one that the last records were added to, if it is known.
+	file, writtenIn string
 }
 
 // Open creates the file if it is missing.
@@ -35,13 +42,27 @@ func Open(ctx context.Context, path string) (*Ledger, error) {
 	}
 	l := &Ledger{db: db}
 	if _, err = db.ExecContext(ctx, schema); err == nil {
-		err = db.QueryRowContext(ctx, `SELECT seq FROM position`).Scan(&l.seq)
+		err = db.QueryRowContext(ctx, `SELECT seq, file FROM position, written_in`).Scan(&l.seq, &l.writtenIn)
+	}
+	if err == nil {
+		l.file, err = identify(path)
 	}
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	l.empty = l.seq == 0
 	return l, nil
+}
+
+// identify returns what a file keeps when it is renamed or mounted elsewhere, and no copy of it has.
+func identify(path string) (string, error) {
+	var extended unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &extended) == nil && extended.Mask&unix.STATX_BTIME != 0 && extended.Btime.Sec != 0 {
+		return fmt.Sprintf("born %d.%09d", extended.Btime.Sec, extended.Btime.Nsec), nil
+	}
+	var plain unix.Stat_t
+	err := unix.Stat(path, &plain)
+	return fmt.Sprint("inode ", plain.Ino), os.NewSyscallError("stat", err)
 }
 
 // Close closes the file.
@@ -52,6 +73,9 @@ func (l *Ledger) Seq() int64 { return l.seq }
 
 // Empty reports whether no record has ever been added.
 func (l *Ledger) Empty() bool { return l.empty }
+
+// Copied reports whether the file is a copy to which nothing has been added. The original may have had more.
+func (l *Ledger) Copied() bool { return l.writtenIn != "" && l.writtenIn != l.file }
 
 // Add stores records in the place of those with the same IDs, and drops those whose time is up.
 func (l *Ledger) Add(ctx context.Context, records []protocol.Record, now time.Time) error {
@@ -67,13 +91,14 @@ func (l *Ledger) Add(ctx context.Context, records []protocol.Record, now time.Ti
 		}
 		seq = r.Seq
 	}
-	if _, err := tx.ExecContext(ctx, `DELETE FROM records WHERE drop_at > 0 AND drop_at < $1; UPDATE position SET seq = $2`, now.Unix(), seq); err != nil {
+	const finish = `DELETE FROM records WHERE drop_at > 0 AND drop_at < $1; UPDATE position SET seq = $2; UPDATE written_in SET file = $3`
+	if _, err := tx.ExecContext(ctx, finish, now.Unix(), seq, l.file); err != nil {
 		return err
 	}
 	if err := tx.Commit(); err != nil {
 		return err
 	}
-	l.seq, l.empty = seq, false
+	l.seq, l.empty, l.writtenIn = seq, false, l.file
 	return nil
 }
 

@@ -62,6 +62,8 @@ type Sync struct {
 	Ledger *int64 `json:"ledger,omitempty"`
 	// LedgerEmpty says that it has no Record at all, and so is no proof that the database has lost nothing.
 	LedgerEmpty bool `json:"ledger_empty,omitempty"`
+	// LedgerCopied says that its file is a copy, which may be as old as the database.
+	LedgerCopied bool `json:"ledger_copied,omitempty"`
 	// Time is the host's time of day.
 	Time time.Time `json:"time,omitzero"`
 	// Wait lets the authority hold the request for up to PollTime.

@@ -16,6 +16,7 @@ const (
 	Whole   Answer = "whole"
 	Damaged Answer = "damaged"
 	Empty   Answer = "empty"
+	Copied  Answer = "copied" // its file has been restored, perhaps along with the database
 )
 
 // Ledger is what the authorities know of a lighthouse's copy of the rows.
@@ -24,14 +25,19 @@ type Ledger struct {
 	// Round is the last in which it gave an Answer.
 	Round  string `json:"round"`
 	Answer Answer `json:"answer"`
-	// Stored is the Head up to which it has stored every change, and Since the one at which its host became a Witness.
+	// Stored is the Head up to which it has stored every change, and Since the one at which it last began to be kept.
 	Stored int64 `json:"stored"`
 	Since  int64 `json:"since"`
 	// BesideDatabase says that it is on the database's machine, and may be lost with that.
 	BesideDatabase bool `json:"beside_database"`
-	// Waived says that the operator has gone on without it.
-	Waived bool `json:"waived"`
+	// WaivedAt is the Head at which the operator went on without it, or 0.
+	WaivedAt int64 `json:"waived_at"`
 }
+
+func (l Ledger) waived() bool { return l.WaivedAt != 0 }
+
+// Vouches reports whether it has been handed back whole in a round.
+func (l Ledger) Vouches(r Round) bool { return l.Round == r.ID && l.Answer == Whole }
 
 // Ledger returns what is known of a host's, which may be nothing.
 func (tx *Tx) Ledger(host string) (Ledger, error) {
@@ -60,8 +66,28 @@ type Keeper struct {
 	host *Host
 }
 
-func (k Keeper) keeps() bool  { return k.host.Witness && !k.Waived }
+func (k Keeper) keeps() bool  { return k.host.Witness && !k.waived() }
 func (k Keeper) name() string { return k.host.Current.Name }
+
+// mayKeep is also true, in an old database, of one that had only joined. It may have begun its ledger since.
+func (k Keeper) mayKeep(restored bool) bool {
+	return k.keeps() || restored && !k.waived() && k.host.Membership != nil
+}
+
+// Enlist makes a lighthouse a keeper, if it is new or was waived. That is a change, so the other ledgers can tell an old database of it.
+func (tx *Tx) Enlist(h *Host, l *Ledger) (err error) {
+	switch {
+	case !h.Witness:
+		h.Witness = true
+		err = tx.PutHost(h)
+	case l.waived():
+		err = putSetting(tx, returnedID, tx.head)
+	default:
+		return nil
+	}
+	l.Since, l.WaivedAt = tx.head, 0
+	return err
+}
 
 func (tx *Tx) lighthouseLedgers() (all Keepers, err error) {
 	lighthouses, err := tx.Lighthouses()
@@ -176,7 +202,9 @@ func (tx *Tx) WaiveAbsent(replaced []string) error {
 	for _, host := range replaced {
 		l, ledgerErr := tx.Ledger(host)
 		online, err := tx.online(host)
-		l.Waived = !online
+		if l.WaivedAt = 0; !online {
+			l.WaivedAt = tx.head
+		}
 		if err := cmp.Or(ledgerErr, err, tx.PutLedger(l)); err != nil {
 			return err
 		}

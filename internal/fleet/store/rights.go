@@ -63,7 +63,7 @@ func (h *Host) Prune(now time.Time) {
 	var kept []Issued
 	later := map[bool]int{} // by whether they are blocked
 	for _, i := range slices.Backward(h.Issued) {
-		if later[i.Blocked]++; later[i.Blocked] <= recentIssued || i.Listed || !now.After(i.Lapses()) {
+		if later[i.Blocked]++; later[i.Blocked] <= recentIssued || i.Listed || i.Fingerprint == h.Current.Fingerprint || !now.After(i.Lapses()) {
 			kept = append(kept, i)
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -14,13 +15,17 @@ import (
 type Round struct {
 	ID     string `json:"id"`
 	Server string `json:"server"` // the run of PostgreSQL under which it began
+	Head   int64  `json:"head"`   // the change that wrote its ballot
 	Over   bool   `json:"over"`
 }
 
-// Round returns the latest. That is the zero Round if another server has taken over since it began.
+// Round returns the latest. That is the zero Round if another server or another copy of the database has taken over since it began.
 func (tx *Tx) Round() (Round, error) {
 	r, err := first(bodies[Round](tx, `SELECT body FROM rounds`))
 	if r == nil || r.Server != tx.server {
+		return Round{}, err
+	}
+	if highest, err := tx.ballot(); err != nil || highest.Round != r.ID {
 		return Round{}, err
 	}
 	return *r, err
@@ -29,26 +34,31 @@ func (tx *Tx) Round() (Round, error) {
 // BeginRound puts a new round in the place of the latest.
 func (tx *Tx) BeginRound() (Round, error) {
 	r := Round{ID: rand.Text(), Server: tx.server}
+	if err := tx.raiseBallot(r.ID); err != nil {
+		return r, err
+	}
+	r.Head = tx.head
 	return r, tx.putRound(r)
 }
 
 // EndRound declares the database the newest. A lighthouse that has not answered is taken for gone, until it returns.
 func (tx *Tx) EndRound(r Round, now time.Time) error {
-	keepers, err := tx.Keepers()
-	if err != nil {
+	lighthouses, ledgersErr := tx.lighthouseLedgers()
+	restored, err := tx.Restored()
+	if err := cmp.Or(ledgersErr, err); err != nil {
 		return err
 	}
-	for _, k := range keepers {
-		k.Waived = k.Round != r.ID
+	for _, k := range lighthouses {
+		if k.Round == r.ID || !k.mayKeep(restored) {
+			continue
+		}
+		k.WaivedAt = tx.head
 		if err := tx.PutLedger(k.Ledger); err != nil {
 			return err
 		}
 	}
 	r.Over = true
-	if err := tx.putRound(r); err != nil {
-		return err
-	}
-	if restored, err := tx.Restored(); err != nil || !restored {
+	if err := tx.putRound(r); err != nil || !restored {
 		return err
 	}
 	// An ephemeral host that has lapsed is gone from the ledgers, which cannot say that it was revoked or its address leased again.
@@ -58,19 +68,20 @@ func (tx *Tx) EndRound(r Round, now time.Time) error {
 	return tx.SetRestored(false)
 }
 
-// Suspect is for a database that a ledger has shown to be old. It waits for every lighthouse, also those that it had given up.
-func (tx *Tx) Suspect() error {
+// EndWaivers takes the Unseen rows of a ledger. A lighthouse that was given up before one of them was
+// written may have returned in the history that the database has lost, so it is waited for again.
+func (tx *Tx) EndWaivers(unseen []Row) error {
 	lighthouses, err := tx.lighthouseLedgers()
-	if err != nil {
-		return err
-	}
 	for _, k := range lighthouses {
-		k.Waived = false
-		if err := tx.PutLedger(k.Ledger); err != nil {
+		if !k.waived() || !slices.ContainsFunc(unseen, func(r Row) bool { return r.Seq > k.WaivedAt }) {
+			continue
+		}
+		k.WaivedAt = 0
+		if err := cmp.Or(tx.PutLedger(k.Ledger), tx.SetRestored(true)); err != nil {
 			return err
 		}
 	}
-	return tx.SetRestored(true)
+	return err
 }
 
 func (tx *Tx) putRound(r Round) error {
@@ -93,8 +104,8 @@ type Answers struct {
 	Silent, Emptied []string
 	// Vouched says that a whole ledger has been merged, or that none has ever been kept.
 	Vouched bool
-	// OnlyBeside says that no such ledger is from another machine than the database's, though one is kept there.
-	OnlyBeside bool
+	// Independent says that one such is from another machine than the database's, and OnlyBeside that none is, though one is kept there.
+	Independent, OnlyBeside bool
 }
 
 // Complete reports whether the round can end.
@@ -107,11 +118,11 @@ func (a Answers) Advice() string {
 	case len(a.Silent) > 0:
 		return fmt.Sprintf("let %s reach the authority, or for a lighthouse that is gone for good, %s", strings.Join(a.Silent, " and "), waive)
 	case len(a.Emptied) > 0:
-		return fmt.Sprintf("the ledger of %s is lost or damaged, so to go on without it, %s", strings.Join(a.Emptied, " and "), waive)
+		return fmt.Sprintf("the ledger of %s is lost or damaged, or is itself a restored copy, so to go on without it, %s", strings.Join(a.Emptied, " and "), waive)
 	case !a.Vouched:
 		return "let a lighthouse that still has its state directory reach the authority, or if there is none, " + waive
 	}
-	return "try again"
+	return "try again in a few seconds"
 }
 
 // Answers returns those of a round.
@@ -124,19 +135,22 @@ func (tx *Tx) Answers(r Round) (a Answers, err error) {
 	if err != nil {
 		return a, err
 	}
-	whole := func(k Keeper) bool { return k.Round == r.ID && k.Answer == Whole }
-	wholeElsewhere := slices.ContainsFunc(lighthouses, func(k Keeper) bool { return whole(k) && !k.BesideDatabase })
+	whole := func(k Keeper) bool { return k.Vouches(r) }
+	a.Independent = slices.ContainsFunc(lighthouses, func(k Keeper) bool { return whole(k) && !k.BesideDatabase })
 	a.Vouched = slices.ContainsFunc(lighthouses, whole) || !restored && !slices.ContainsFunc(lighthouses, Keeper.keeps)
-	a.OnlyBeside = !wholeElsewhere && slices.ContainsFunc(lighthouses, func(k Keeper) bool { return k.keeps() && !k.BesideDatabase })
+	a.OnlyBeside = !a.Independent && slices.ContainsFunc(lighthouses, func(k Keeper) bool { return k.keeps() && !k.BesideDatabase })
 	for _, k := range lighthouses {
 		switch {
 		case k.Round != r.ID:
-			// One that had only joined may have begun its ledger after the copy was made.
-			if k.keeps() || restored && !k.Waived && k.host.Membership != nil {
+			if k.mayKeep(restored) {
 				a.Silent = append(a.Silent, k.name())
 			}
-		case k.Answer == Whole || !k.keeps():
-		case !a.Vouched || restored && (!k.BesideDatabase || !wholeElsewhere):
+		case !k.keeps():
+		case k.Answer == Whole:
+			if k.Stored < r.Head { // so it could still confirm what another copy grants
+				a.Silent = append(a.Silent, k.name())
+			}
+		case !a.Vouched || restored && (!k.BesideDatabase || !a.Independent):
 			a.Emptied = append(a.Emptied, k.name())
 		}
 	}

@@ -87,8 +87,8 @@ func (tx *Tx) Unseen(rows []Row) ([]Row, error) {
 	for _, r := range rows {
 		list = strconv.AppendInt(append(list, ','), r.Seq, 10)
 	}
-	seen, err := column[int64](tx, `SELECT seq FROM (SELECT seq FROM changes UNION ALL SELECT seq FROM hosts) AS known
-		WHERE seq IN (`+string(list)+`) ORDER BY seq`)
+	seen, err := column[int64](tx, `SELECT seq FROM (SELECT seq FROM changes UNION ALL SELECT seq FROM hosts
+		UNION ALL SELECT seq FROM tokens UNION ALL SELECT seq FROM settings) AS known WHERE seq IN (`+string(list)+`) ORDER BY seq`)
 	return slices.DeleteFunc(rows, func(r Row) bool {
 		_, found := slices.BinarySearch(seen, r.Seq)
 		return found
@@ -115,6 +115,8 @@ func (tx *Tx) Merge(r Row, now time.Time) error {
 		return decodeTo(r, tx.noteLapses)
 	case r.ID == movedID:
 		return decodeTo(r, tx.mergeMove)
+	case r.ID == ballotID:
+		return decodeTo(r, tx.mergeBallot)
 	}
 	return nil
 }

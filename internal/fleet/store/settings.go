@@ -23,6 +23,8 @@ const (
 	stoppedID   = "stopped"
 	lapsesID    = "lapses"
 	movedID     = "moved"
+	ballotID    = "ballot"
+	returnedID  = "returned"
 )
 
 // ErrEmpty says that no authority has yet set the database up.

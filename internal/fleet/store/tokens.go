@@ -44,3 +44,8 @@ func (tx *Tx) PutToken(t *Token) error {
 	_, err := put(tx, tokens, t.Hash, t.Expires.Add(tokenMemory).Unix(), t)
 	return err
 }
+
+// JoinedWith counts the hosts on record that last joined with a token. After a merge they may be more than it has Used.
+func (tx *Tx) JoinedWith(hash string) (int, error) {
+	return one[int](tx, `SELECT count(*) FROM hosts WHERE body LIKE $1`, `%"token":"`+hash+`"%`)
+}
