@@ -24,6 +24,7 @@ The authority took the certificate that began last for what a host should have, 
 | Let `issued.pem` decide nothing at all | A host whose demotion was written elsewhere kept the groups of its stale `.crt`, or was revoked if that was listed. We landed that mistake, and found it by reading. A later certificate there may narrow: `TestADemotionThatIsOnlyOnRecordCounts` |
 | Sign again for every earlier key | It would give a fresh certificate to a key that may have been replaced because it was lost. Only keys that have joined get one |
 | Block the earlier keys for good | Which key is in use is a guess while the host is off. A wrong guess would revoke the machine |
+| Spare a host whose listed certificate has a successor with the same rights | The files are the same whether the operator tidied up after a renewal, or renewed every `.crt` after a revocation. The second would let a thief back in, so the host is revoked, and `fleet status` says why |
 | Have a failed `init` revoke what it has recorded | 900 hosts would fill the blocklist for a year. Its rows stay `Reserved`, and the next run takes them over |
 
 ## Cost

@@ -11,9 +11,6 @@ import (
 	"laneway/internal/pki"
 )
 
-// clockSlack is how far this host's clock may be behind the authority's.
-const clockSlack = 5 * time.Minute
-
 // checkFollows refuses a higher serial that undoes part of the policy in force, as one from a restored database can.
 // The host then keeps its own, which the authority asks for once they meet.
 func checkFollows(inForce, next *policy.Signed, now time.Time) error {
@@ -36,11 +33,32 @@ func whatIsLost(inForce, next *policy.Signed, now time.Time) string {
 		}
 	}
 	for i, fingerprint := range inForce.Blocklist {
-		if _, listed := slices.BinarySearch(next.Blocklist, fingerprint); !listed && inForce.Lapse(i).After(now.Add(clockSlack)) {
+		if _, listed := slices.BinarySearch(next.Blocklist, fingerprint); !listed && inForce.Lapse(i).After(now.Add(pki.ClockSlack)) {
 			return "lacks a revocation"
 		}
 	}
+	for ca, at := range inForce.Dropped {
+		if next.Dropped[ca].IsZero() && !next.Added[ca].After(at) {
+			return "lacks the end of another CA"
+		}
+	}
+	if lacksExpulsion(inForce, next) {
+		return "lacks a revoked machine"
+	}
 	return ""
+}
+
+// lacksExpulsion spares those that have made room for others, and those that are older than all of the fleet's CAs.
+func lacksExpulsion(inForce, next *policy.Signed) bool {
+	kept := map[string]bool{}
+	for _, e := range next.Expelled {
+		kept[e.Key] = true
+	}
+	return len(kept) < policy.MaxExpulsions && slices.ContainsFunc(inForce.Expelled, func(e policy.Expulsion) bool {
+		return !kept[e.Key] && slices.ContainsFunc(next.Trusted, func(ca cert.Certificate) bool {
+			return ca.NotBefore().Unix() <= e.At && slices.Contains(next.Lineage, pki.Fingerprint(ca))
+		})
+	})
 }
 
 func trusts(p *policy.Signed, fingerprint string) bool {

@@ -19,7 +19,9 @@ func TestAPolicyFromAnOldDatabaseOnlyRevokesUntilTheAuthorityHasSeenTheHosts(t *
 		p := policy.Policy{
 			CAs: pki.EncodeCerts(fleet.CA.Cert), Lineage: []string{pki.Fingerprint(retired), pki.Fingerprint(fleet.CA.Cert)},
 			Rules: policy.Rules{Changed: now}, Blocklist: []string{"b", "c"}, Authorities: []config.HostPort{{Host: "moved", Port: uint16(serial)}},
+			Expelled: []policy.Expulsion{{Key: "0a", At: now.Unix()}}, Dropped: policy.Drops{"theirs": now},
 		}
+		p.Added = map[string]time.Time{"back": now.Add(time.Second)}
 		edit(&p)
 		signed, err := policy.Sign(p, serial, fleet.Key)
 		if err != nil {
@@ -29,6 +31,8 @@ func TestAPolicyFromAnOldDatabaseOnlyRevokesUntilTheAuthorityHasSeenTheHosts(t *
 	}
 	own := sign(5, func(p *policy.Policy) {
 		p.Blocklist = []string{"a", "b"}
+		p.Expelled = append(p.Expelled, policy.Expulsion{Key: "0b", At: fleet.CA.Cert.NotBefore().Unix() - 1})
+		p.Dropped["back"] = now
 		p.Revocations.AddLapse(now)
 		p.Revocations.AddLapse(now.Add(time.Hour))
 	})
@@ -37,6 +41,8 @@ func TestAPolicyFromAnOldDatabaseOnlyRevokesUntilTheAuthorityHasSeenTheHosts(t *
 		"older rules":       func(p *policy.Policy) { p.Rules.Changed = now.Add(-time.Second) },
 		"a retired CA":      func(p *policy.Policy) { p.CAs += pki.EncodeCerts(retired) },
 		"a forgotten CA":    func(p *policy.Policy) { p.Lineage = p.Lineage[:1] },
+		"a lost expulsion":  func(p *policy.Policy) { p.Expelled = nil },
+		"a lost drop":       func(p *policy.Policy) { p.Dropped = nil },
 		"a lost revocation": func(p *policy.Policy) { p.Blocklist = []string{"c"} },
 	} {
 		d, next := &fakeDaemon{state: joinedUnder(t, own)}, sign(6, edit)

@@ -179,8 +179,12 @@ func (a *authority) adopt(tx *store.Tx, h *store.Host, trust *store.Trust, e *ed
 	return h, cmp.Or(checkFits(token, h.Current.Name), checkKeepsAddress(h, token), checkKeepsName(h, j))
 }
 
+// checkKeepsAddress spares a host whose join a restore has lost. That has only a certificate as short as the token's.
 func checkKeepsAddress(h *store.Host, token *store.Token) error {
-	if token.Ephemeral && !h.Ephemeral() {
+	const rounding = time.Minute
+	outlasts := func(i store.Issued) bool { return i.NotAfter.Sub(i.Signed) > token.Lifetime+pki.ClockSlack+rounding }
+	forgotten := h.Membership == nil && h.Source == store.Seen && !slices.ContainsFunc(h.Issued, outlasts)
+	if token.Ephemeral && !h.Ephemeral() && !forgotten {
 		return forbid("%q is in the network already, and an ephemeral token would have its address given away: use one without --ephemeral", h.Current.Name)
 	}
 	return nil
@@ -190,12 +194,19 @@ func checkKeepsAddress(h *store.Host, token *store.Token) error {
 // certificate that has one is taken for an earlier one of that machine. So is an earlier one with its name.
 func newcomer(tx *store.Tx, certs []cert.Certificate) (*store.Host, error) {
 	const remedy = "if this certificate is meant to have it, put a copy in the CA's directory"
+	told, err := tx.Hearsay()
+	if err != nil {
+		return nil, err
+	}
 	for _, c := range certs {
 		named, namedErr := tx.HostsNamed(c.Name())
 		at, atErr := tx.HostsAtAny(c.Networks())
 		switch {
 		case namedErr != nil || atErr != nil:
 			return nil, cmp.Or(namedErr, atErr)
+		case told.Spares(c):
+		case told.Expels(c):
+			return nil, forbid("%q has a revoked host's key, name or address: %s", c.Name(), remedy)
 		case slices.ContainsFunc(at, (*store.Host).ShutOut):
 			return nil, forbid("%q has a revoked host's address: %s", c.Name(), remedy)
 		case slices.ContainsFunc(named, func(h *store.Host) bool { return h.Revoked && !c.NotBefore().After(cmp.Or(h.Expelled, h.Changed)) }):

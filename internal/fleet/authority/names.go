@@ -2,12 +2,14 @@ package authority
 
 import (
 	"cmp"
+	"maps"
 	"net/http"
 	"net/netip"
 	"path"
 	"slices"
 	"strings"
 
+	"laneway/internal/config"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
@@ -54,7 +56,7 @@ func checkName(tx *store.Tx, rules *policy.Rules, token *store.Token, name, host
 	if token.Name == name {
 		return nil
 	}
-	if len(holders) > 0 || mentions(rules, name) {
+	if len(holders) > 0 || mentions(rules, name) || givesRole(rules, name) {
 		return forbid("the name %s is in the shared rules, or was a revoked host's: it needs a token made with --name %[1]s", name)
 	}
 	return checkDistinctInDNS(tx, name)
@@ -87,5 +89,16 @@ func checkFits(token *store.Token, name string) error {
 func mentions(rules *policy.Rules, name string) bool {
 	return slices.ContainsFunc(rules.Firewall, func(g policy.GroupRules) bool {
 		return slices.ContainsFunc(slices.Concat(g.Inbound, g.Outbound), func(r policy.Rule) bool { return strings.EqualFold(r.Host, name) })
+	})
+}
+
+// givesRole reports whether the rules would make a lighthouse or a relay of a host with the name, once they are published again.
+func givesRole(rules *policy.Rules, name string) bool {
+	if !strings.Contains(strings.ToLower(rules.Text), strings.ToLower(name)) { // which spares most joins the parsing
+		return false
+	}
+	written, err := config.ParseSharedRules("", []byte(rules.Text))
+	return err != nil || slices.ContainsFunc(slices.AppendSeq(written.Relays, maps.Keys(written.Lighthouses)), func(other string) bool {
+		return strings.EqualFold(other, name)
 	})
 }

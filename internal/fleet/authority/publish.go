@@ -70,13 +70,15 @@ func (a *authority) publish(tx *store.Tx, last *edition, authorities []config.Ho
 }
 
 func compose(tx *store.Tx, trust *store.Trust, authorities []config.HostPort, now time.Time) (policy.Policy, error) {
-	p := policy.Policy{Authorities: authorities, Dropped: trust.Dropped}
+	p := policy.Policy{Authorities: authorities, Dropped: trust.Dropped, Added: map[string]time.Time{}}
 	for _, ca := range trust.CAs {
 		if ca.State != store.CARetired {
 			p.CAs += ca.Certificate
 		}
 		if ca.State != store.CAForeign {
 			p.Lineage = append(p.Lineage, ca.Fingerprint)
+		} else if ca.Added.Unix() > 0 {
+			p.Added[ca.Fingerprint] = ca.Added
 		}
 	}
 	rules, err := tx.Rules()

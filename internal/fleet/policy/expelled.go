@@ -8,6 +8,9 @@ import (
 	"github.com/slackhq/nebula/cert"
 )
 
+// MaxExpulsions keeps them to about 200 KB of a policy. The oldest make room.
+const MaxExpulsions = 1000
+
 // Expulsion describes a revoked host, so that its certificates are refused even if they are not on record and the blocklist lacks them.
 type Expulsion struct {
 	Key   string       `json:"key"` // the public one, in hex

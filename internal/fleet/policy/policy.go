@@ -31,7 +31,9 @@ type Policy struct {
 	// RevokedLighthouses are those in the rules for which no host waits.
 	RevokedLighthouses []netip.Addr `json:"revoked_lighthouses,omitempty"`
 	Dropped            Drops        `json:"dropped,omitempty"`
-	Grants             Grants       `json:"grants,omitempty"`
+	// Added says when each CA of somebody else's came to be trusted, if that was after the fleet began.
+	Added  map[string]time.Time `json:"added,omitempty"`
+	Grants Grants               `json:"grants,omitempty"`
 }
 
 // Drops says, by fingerprint, when the fleet stopped trusting each of some CAs of somebody else's.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"laneway/internal/fleet/policy"
@@ -38,5 +39,7 @@ func (tx *Tx) Grants() (policy.Grants, error) {
 		g.Name, g.Groups = m.Name, slices.Compact(g.Groups)
 		all[m.Addr] = append(all[m.Addr], g)
 	}
-	return all, err
+	told, hearsayErr := tx.Hearsay()
+	all.Merge(told.Grants)
+	return all, cmp.Or(err, hearsayErr)
 }

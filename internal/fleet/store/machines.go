@@ -27,7 +27,12 @@ func (tx *Tx) HostFor(c cert.Certificate) (*Host, error) {
 	if h, err := tx.Host(id); h != nil || err != nil {
 		return h, err
 	}
-	h, machine := &Host{ID: id}, MachineOf(c)
+	told, err := tx.Hearsay()
+	if err != nil {
+		return nil, err
+	}
+	machine := MachineOf(c)
+	h := &Host{ID: id, Grant: told.grantFor(machine)}
 	others, err := tx.HostsAt(machine.Addr)
 	for _, other := range others {
 		if other.Machine() == machine && !other.Revoked && other.Grant.outranks(h.Grant) {

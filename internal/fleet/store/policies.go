@@ -58,6 +58,9 @@ func (tx *Tx) MergePolicy(p *policy.Signed, now time.Time) error {
 	if err := tx.mergeRevocations(&p.Policy, now); err != nil {
 		return err
 	}
+	if err := tx.mergeHearsay(hearsayOf(&p.Policy)); err != nil {
+		return err
+	}
 	if err := tx.MergeRules(&p.Rules); err != nil {
 		return err
 	}

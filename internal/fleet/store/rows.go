@@ -115,6 +115,8 @@ func (tx *Tx) Merge(r Row, now time.Time) error {
 		return decodeTo(r, tx.noteLapses)
 	case r.ID == movedID:
 		return decodeTo(r, tx.mergeMove)
+	case r.ID == hearsayID:
+		return decodeTo(r, tx.mergeHearsay)
 	case r.ID == ballotID:
 		return decodeTo(r, tx.mergeBallot)
 	}

@@ -24,6 +24,7 @@ const (
 	lapsesID    = "lapses"
 	movedID     = "moved"
 	ballotID    = "ballot"
+	hearsayID   = "hearsay"
 	returnedID  = "returned"
 )
 

@@ -1,0 +1,98 @@
+package fleetcmd
+
+import (
+	"testing"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/pki"
+)
+
+func TestTrustDatabaseUndoesNoDemotionThatAHostKnowsOf(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north := r.lighthouse()
+	desk, held := r.joinByHand("desk", "--lifetime", "100h", "--groups", "admin,staff")
+	r.add("server").start()
+	backup := r.backUp()
+	r.ahead.Store(int64(200 * time.Hour)) // so that the only certificate in the backup is on no blocklist
+	r.run("groups", "desk", "staff")
+	r.restoreWithoutLedger(backup, north)
+	r.awaitSigning()
+	wantGroups(t, r.shows(desk, held.Certificate), "staff")
+}
+
+// offRecordTwin returns another key of a machine, with the certificate that another tool has signed for it.
+func (r *rig) offRecordTwin(of cert.Certificate, token string) (*applicant, cert.Certificate) {
+	f, err := locate(r.command())
+	check(r.t, err)
+	ca, err := f.OpenCA()
+	check(r.t, err)
+	twin, subject := r.applicant(token), pki.Subject(of)
+	subject.PublicKey = twin.key.Public
+	c, err := ca.Sign(subject, time.Now(), time.Hour)
+	check(r.t, err)
+	return twin, c
+}
+
+func TestTrustDatabaseKeepsOutTheCertificatesThatAreNotOnRecord(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, token := r.lighthouse(), r.token("--uses", "9")
+	r.add("server").start()
+	twins := map[*applicant]cert.Certificate{}
+	add := func(names ...string) {
+		for _, name := range names {
+			twin, c := r.offRecordTwin(r.add(name, "--groups", "admin").cert(), token)
+			twins[twin] = c
+		}
+	}
+	add("revoked", "demoted")
+	backup := r.backUp()
+	add("late-revoked", "late-demoted")
+	r.run("revoke", "revoked", "late-revoked")
+	r.run("groups", "demoted", "")
+	successor := r.add("revoked", "--name", "revoked")
+	r.run("groups", "late-demoted", "")
+	r.restoreWithoutLedger(backup, north)
+	r.awaitSigning()
+
+	for twin, c := range twins {
+		if _, err := twin.adopt(t, pki.EncodeCerts(c)); err == nil || !r.policy().Expels(c) {
+			t.Errorf("%s is back, and its join says %v", c.Name(), err)
+		}
+	}
+	// The next addresses are those that the backup lacks.
+	for _, sound := range []*host{successor.join(token), r.add("next"), r.add("last")} {
+		if r.policy().Expels(sound.cert()) {
+			t.Errorf("%s is kept out", sound.cert().Name())
+		}
+	}
+}
+
+func TestAnEphemeralHostJoinsAgainAfterTrustDatabase(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, token, backup := r.lighthouse(), r.token("--ephemeral", "--uses", "9"), r.backUp()
+	running, off := r.newHost().join(token, "--name", "running").start(), r.newHost().join(token, "--name", "off")
+	r.restoreWithoutLedger(backup, north)
+	r.awaitSigning()
+	for _, h := range []*host{running, off} {
+		if row := r.row(h.join(token).cert().Name()); !row.Joined || !row.Ephemeral {
+			t.Errorf("it is %+v", row)
+		}
+	}
+}
+
+func TestTheNameOfARelayThatHasLapsedIsGuarded(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	hop := r.add("hop", "--ephemeral")
+	r.run("policy", r.rules("relays:", "relays: [hop]"))
+	token := r.token("--expires", "100h")
+	r.ahead.Store(int64(2 * ephemeralLifetime))
+	hop.await("forgotten", func() bool { return !r.row("hop").Joined })
+	_, err := r.applicant(token).join(t.Context(), "Hop")
+	wantError(t, err, "is in the shared rules")
+}
