@@ -2,7 +2,6 @@
 
 None is traced. Unless a line says otherwise, it was seen once or twice, and nobody has tried again. The testers were models.
 
-- Upgrades of a sender behind a full rate cap [reordered 73 fragments of 20 kB datagrams](bugs/capped-upgrade-reorders-fragments.md), in one run of one. It may be a regression.
 - After failover to a path that is 30 times slower, TCP [can, rarely, stall for over 2 s](slower-failover.md#what-is-left).
 - After a Nebula relay restarted, [one pair of twelve lost 3.3 s](bugs/restarted-nebula-relay-stays-shut.md).
 - On one kind of full shaper, [UDP to a Nebula loses 16 to 28%](bugs/full-path-to-nebula-stalls-tcp.md), where a Nebula sender's loses 8%.

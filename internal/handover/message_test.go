@@ -21,6 +21,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(SendSocket{}, "Card"),
 	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotBefore", "NotAfter", "CertPEM"),
 	cmpopts.IgnoreFields(Lane{}, "Pace"),
+	cmpopts.IgnoreFields(Fragmented{}, "Unsent"),
 	cmpopts.IgnoreFields(State{}, "Closes", "FirstCalls", "LastWays", "LearnsNames", "NATSessions"),
 	cmpopts.IgnoreFields(Order{}, "Streams", "Channels", "HeldFrames"),
 	cmpopts.IgnoreFields(Setup{}, "Blocklists", "Paths", "Fleet", "History"),

@@ -128,6 +128,8 @@ type Fragmented struct {
 	Flow  packet.Flow
 	ID    uint32
 	Queue uint8
+	// Unsent says that the first has been dropped, or is Waiting.
+	Unsent bool
 }
 
 // Name is a DNS name. One that is served expires after Left, unless its host has a tunnel.

@@ -87,10 +87,14 @@ func (t *fragments) save(saved []handover.Fragmented, queue uint8) []handover.Fr
 	for _, datagrams := range []map[datagramID]fragmented{t.older, t.newer} {
 		for id, d := range datagrams {
 			id.flow.SrcPort, id.flow.DstPort = d.srcPort, d.dstPort
-			saved = append(saved, handover.Fragmented{Flow: id.flow, ID: id.id, Queue: queue})
+			saved = append(saved, handover.Fragmented{Flow: id.flow, ID: id.id, Queue: queue, Unsent: d.unsent})
 		}
 	}
 	return saved
+}
+
+func (t *fragments) inherit(d handover.Fragmented) {
+	t.put(idOf(&packet.Info{Flow: d.Flow, FragID: d.ID}), fragmented{srcPort: d.Flow.SrcPort, dstPort: d.Flow.DstPort, unsent: d.Unsent})
 }
 
 // endStreams ends those of q's flows, oldest first, so that a simulation can be repeated.
@@ -267,7 +271,7 @@ func (p *Plane) Inherit(saved *handover.State) {
 		p.epochs.current = inheritEpoch(saved.Epoch)
 	}
 	for _, d := range saved.Fragmented {
-		p.Ingress(int(d.Queue)).fragments.flowOf(&packet.Info{Flow: d.Flow, FragID: d.ID, FirstFragment: true})
+		p.Ingress(int(d.Queue)).fragments.inherit(d)
 	}
 }
 

@@ -191,6 +191,10 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	if !o.allow(it, t, now) || o.tooLong(it, t) {
 		return
 	}
+	if q.fragments.outlivesFirst(&it.Info) {
+		o.dropOutliving()
+		return
+	}
 	if !pinned {
 		if t != f.tunnel && f.awaitsLanes(t, now) {
 			t, version = f.tunnel, f.version
@@ -225,8 +229,18 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		t.placer.End(&f.place, now)
 	}
 	o.forward(it, f, now)
+	q.fragments.noteSent(&it.Info)
 	if isOrphan(&it.Info, &key) {
 		it.generation = 0
+	}
+}
+
+// dropOutliving counts a fragment that outlives its first.
+func (o *Outbound) dropOutliving() {
+	if o.releasing != nil {
+		o.plane.dropCapped(1)
+	} else {
+		o.plane.drop(DropLostHead, 1)
 	}
 }
 
