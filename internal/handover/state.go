@@ -25,6 +25,7 @@ type Setup struct {
 	Paths []Path
 	// Conntrack is the firewall's flows. State then adds those that have changed.
 	Conntrack []Conn
+	ConnTable ConnTable
 	// Routes are those that the config has asked for on the device.
 	Routes []Route
 	// Blocklists are the entries that each subfolder of the config gave, as it may no longer be mounted.
@@ -71,6 +72,8 @@ type State struct {
 	// Peers that are reached directly come first, since the others need them as relays.
 	Peers     []Peer
 	Conntrack []Conn
+	// Departed are the peers that have no tunnel, but may still have flows.
+	Departed []Departed
 	// Served are the names that a lighthouse answers for, first to expire in front. Resolved are the last answers for those in the config.
 	Served, Resolved []Name
 	// LearnsNames is for how much longer Served may lack hosts that are running.
@@ -158,12 +161,36 @@ type Conn struct {
 	Key                [6]uint64
 	Outbound, Answered bool
 	Left               time.Duration
-	// Closed has a bit for each direction of a TCP connection that has ended: 1 inbound, 2 outbound. It may also have SureOpener.
+	// Closed has a bit for each direction of a TCP connection that has ended: 1 inbound, 2 outbound. It may also have the flags below.
 	Closed uint8
 }
 
-// SureOpener marks a Conn whose opener is no guess.
-const SureOpener = 8
+const (
+	// SureOpener marks a Conn whose opener is no guess.
+	SureOpener = 8
+	// SecondBucket marks one that lies in the second of its two buckets of the ConnTable.
+	SecondBucket = 16
+)
+
+// ConnTable is the shape of the firewall's hash table. In any other, the flows of a full one might not all fit.
+type ConnTable struct {
+	Seed [6]uint64
+	// Buckets has the size of each shard.
+	Buckets []int
+}
+
+// Departed is what the firewall knows of the certificate that last had an address.
+type Departed struct {
+	Addr netip.Addr
+	// Host is the last word of its flows' keys, and Version stands for the certificate.
+	Host, Version       uint64
+	Name, PublicKey, CA string
+	Groups              []string
+	Addrs               []netip.Addr
+	UnsafeNetworks      []netip.Prefix
+	// Left is how long its flows may last, or 0 for as long as any.
+	Left time.Duration
+}
 
 // Peer is one overlay host.
 type Peer struct {
