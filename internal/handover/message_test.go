@@ -22,6 +22,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotBefore", "NotAfter", "CertPEM"),
 	cmpopts.IgnoreFields(Lane{}, "Pace"),
 	cmpopts.IgnoreFields(Fragmented{}, "Unsent"),
+	cmpopts.IgnoreFields(Window{}, "Partial", "Arriving"),
 	cmpopts.IgnoreFields(State{}, "Closes", "FirstCalls", "LastWays", "LearnsNames", "NATSessions", "Departed"),
 	cmpopts.IgnoreFields(Order{}, "Streams", "Channels", "HeldFrames"),
 	cmpopts.IgnoreFields(Setup{}, "Blocklists", "Paths", "Fleet", "History", "ConnTable"),

@@ -448,6 +448,35 @@ type Window struct {
 	// stands for each other class. They are numbered as by plane's replayClass, for the sockets that are handed over.
 	Classes []Seen
 	Unused  Seen
+
+	// Partial and Arriving are what the accepted datagrams have brought only in part.
+	Partial  *Partial
+	Arriving []Arriving
+}
+
+// Partial is the last packet or relay frame that a leg has carried in several datagrams.
+type Partial struct {
+	// State is plane's spanState. Head and Last are the counters of its first datagram, and of the latest.
+	State      uint8
+	Head, Last uint64
+	// These are for the slices of a TCP super-packet. Opening is the payload in its head, and Stride the length of a body.
+	Headers                  []byte
+	Segment, Opening, Stride int
+	// Pieces is what has come of anything else, and ECN the highest mark on that.
+	Pieces []byte
+	ECN    uint8
+	// Joined has the sequence number of the last piece of each packet that came whole.
+	Joined Seen
+}
+
+// Arriving is an inner datagram of which some fragments have come. Flow has ports once it has Begun, with its first.
+type Arriving struct {
+	Flow       packet.Flow
+	ID         uint32
+	Begun      bool
+	Generation uint64
+	// Next is the offset of the next fragment, while they come in order. So many bytes Came, of a Size that is 0 until it is known.
+	Next, Came, Size int
 }
 
 // Seen is the replay window of one class of a session's datagrams. Next and Missing are as in Window.
