@@ -24,7 +24,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Fragmented{}, "Unsent"),
 	cmpopts.IgnoreFields(Window{}, "Partial", "Arriving"),
 	cmpopts.IgnoreFields(State{}, "Closes", "FirstCalls", "LastWays", "LearnsNames", "NATSessions", "Departed"),
-	cmpopts.IgnoreFields(Order{}, "Streams", "Channels", "HeldFrames"),
+	cmpopts.IgnoreFields(Order{}, "Streams", "Channels", "HeldFrames", "Strayed"),
 	cmpopts.IgnoreFields(Setup{}, "Blocklists", "Paths", "Fleet", "History", "ConnTable"),
 	cmpopts.IgnoreFields(Call{}, "CallBack", "Control", "Data"),
 	cmpopts.IgnoreFields(Agreement{}, "FrameMTU"),

@@ -262,6 +262,8 @@ type Order struct {
 	// Channels and HeldFrames are as Flows and Held, for relay frames.
 	Channels   []Flow
 	HeldFrames []Run
+	// Strayed is the last of a Nebula's fragments that was delivered with its flow unknown.
+	Strayed Stamp
 }
 
 // Streams is those that come from a peer. Floor is the highest that has been forgotten.

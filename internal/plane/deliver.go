@@ -222,8 +222,9 @@ func (in *Inbound) write(r *run, now mono.Time) {
 	}
 	t := r.lane.tunnel
 	in.written, in.unwritten = false, false
-	switch passed := in.plane.guard.Offer(&t.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now); {
-	case !passed:
+	overtaken := !t.Laneway() && t.peer.ranking.passedByStray(&r.Run)
+	switch {
+	case overtaken || !in.plane.guard.Offer(&t.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now):
 		in.refused = true
 		in.dropLate(t, r.packets, now)
 	case in.unwritten:

@@ -141,3 +141,18 @@ func (d *datagram) lostItsFirst() bool {
 	sequence := &d.rx.sequence
 	return d.Type == wire.TypeLaneData && d.Counter>>wire.SequenceBits != 0 && sequence.Lost() > 0 && d.seq() < sequence.Unbroken()+fragmentSpread
 }
+
+// passedByStray takes a Nebula's run that is about to be written. It reports whether a fragment that was sent after it has been
+// delivered with its flow unknown, and so may have been of the same. A Nebula's stamps, unlike a Laneway's, compare across flows.
+func (r *ranking) passedByStray(run *order.Run) bool {
+	if run.Place != order.Stray && !run.Late && run.First.Rank == r.top.Load() {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	passed := run.First.Before(r.strayed)
+	if !passed && run.Place == order.Stray {
+		r.strayed = run.First
+	}
+	return passed
+}

@@ -211,7 +211,7 @@ func (sv *Saver) Order(t *Tunnel) handover.Order {
 	r := &t.peer.ranking
 	o := *cmp.Or(sv.order[&r.Sender], &handover.Order{})
 	o.Rank, o.Epoch, o.Serial, o.Since, o.Floor = r.top.Load(), r.epoch, r.serial, sv.now.Sub(r.raised), r.Floor()
-	o.Streams = t.peer.streams.from.Save()
+	o.Streams, o.Strayed = t.peer.streams.from.Save(), handover.Stamp(r.strayed)
 	if frames := sv.frameOrder[&r.Sender]; frames != nil {
 		o.Channels, o.HeldFrames = frames.Flows, frames.Held
 	}
@@ -506,7 +506,7 @@ func (r *receiver) inherit(saved handover.Window, now mono.Time) {
 func (t *Tunnel) InheritOrder(saved *handover.Order, now mono.Time) {
 	r := &t.peer.ranking
 	r.top.Store(saved.Rank)
-	r.epoch, r.serial, r.raised = saved.Epoch, saved.Serial, now.Add(-saved.Since)
+	r.epoch, r.serial, r.raised, r.strayed = saved.Epoch, saved.Serial, now.Add(-saved.Since), order.Stamp(saved.Strayed)
 	t.plane.added = max(t.plane.added, saved.Serial) // that tunnel may have ended
 	t.peer.streams.from.Inherit(&saved.Streams, now)
 	t.plane.guard.Inherit(&r.Sender, saved, (*device)(t.plane.timers.in), now)
