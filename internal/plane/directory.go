@@ -37,7 +37,7 @@ type directory struct {
 	primaries map[netip.Addr]*Tunnel
 	gates     map[netip.Addr]*gate
 	gateBytes int
-	// watched is the gates that Expire looks at: all but those that wait for SetPrimary.
+	// watched is the gates that Expire looks at: all but those that wait only for SetPrimary.
 	watched turn.Waitlist[*gate]
 }
 

@@ -298,7 +298,8 @@ func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte
 	if o.pastGate() {
 		return t
 	}
-	if earlier := p.peers.takeFlow(via, q, *key); earlier != nil { // they go first, by the stand-in too
+	earlier := p.peers.takeFlows(via, q, func(f packet.Flow) bool { return f == *key })
+	if earlier != nil { // they go first, by the stand-in too
 		for _, b := range append(earlier, b) {
 			o.admitGated(q, b, now)
 		}
