@@ -516,7 +516,7 @@ type Lane struct {
 	Legs     []Leg
 }
 
-// Pace is the bytes a second that a leg's streams have had acknowledged, or 0, and its round trip with no queue.
+// Pace is the bytes a second that a leg's streams may send, or 0, and its round trip with no queue.
 type Pace struct {
 	Rate float64
 	RTT  time.Duration
