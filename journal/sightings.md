@@ -22,7 +22,8 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
   The vetting of moves was suspected, but that proves nothing either way: without it, 48 of 48 passed.
 - `TestOrderOfWholeAndFragmentedDatagrams` saw reordering once. It has passed in every full run since.
 - In 4 of 20 runs of `audit-chaos`, [TCP segments were lost beside `window_queue` drops](proving-a-change-of-tunnel.md#chaos), on paths that may not have been full.
-- 56 TCP packets were lost as a relayed, striped sender was upgraded, and up to 0.04% of UDP to a relayed Nebula in other runs with upgrades.
+- In runs with upgrades, up to 0.04% of UDP to a relayed Nebula was lost.
+- In two runs of `audit-chaos`, a path that grew 100 ms longer was left as a dead one, and [its last 1 and 17 datagrams were lost](proving-a-change-of-tunnel.md#later-seeds).
 - A slow peer behind a qdisc of 10,000 packets filled a shared send socket, and another peer lost 0.4 s. With 1,000 it did not.
 - The control of `check-verdict-loss` named loss in 8 of 24 verdicts, and with 0.2.0 in 3 of 16.
 

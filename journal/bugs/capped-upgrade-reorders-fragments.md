@@ -21,6 +21,7 @@ The successor also looks a waiting fragment up among the datagrams that it has i
 With datagrams of 20,000 bytes the script still had 73 packets out of order. A split in the cap was suspected, and wrongly cleared, since 50 ms at its 10 Mbit/s is 62 kB.
 
 **Repeated** on real daemons, with ten upgrades in each run. Eight such flows at 10 Mbit/s had 5 out of order, 0.5 s after an upgrade. Three at 2 Mbit/s had 36, the first before any upgrade. One or three at 10 Mbit/s had none.
+The `t-core` tester, a model, found it too with no upgrade (`t-core-cap-splits-datagrams-and-reorders`). 74acca17 passes that script, so it was a regression.
 
 **Cause.** A datagram took several turns of the cap, which dropped the first and sent the rest. The receiver had lost nothing, so it delivered those at once, ahead of an earlier datagram's that it was still gathering.
 At 2 Mbit/s the length divides it. After an upgrade, by reading, the gate does, as it releases a few packets at a time.
