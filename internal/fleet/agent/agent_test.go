@@ -83,6 +83,7 @@ func TestAnEmptyDiskIsRememberedUntilTheHostHasCaughtUp(t *testing.T) {
 		a.caughtUp(t.Context())
 	}
 }
+
 func TestAMemberClosesTheTunnelOfACertificateThatHasEnded(t *testing.T) {
 	if cfg, _ := joinedUnder(t, policytest.New().Policy(1, 0)).Apply(new(config.Config), pki.Material{}); !cfg.PKI.DisconnectInvalid {
 		t.Error("pki.disconnect_invalid: false is obeyed, so no revocation could end such a tunnel")
