@@ -17,6 +17,8 @@ import (
 
 // exported is the part of a Nebula host's configuration that the fleet decides. It leans on no default that differs between releases.
 type exported struct {
+	// Serial tells a join what the file is, even once a tool has dropped its comments.
+	Serial uint64 `yaml:"x-fleet-export"`
 	// OnlyCA is under a key that nothing reads. A host has the CA that signed it, and pki.ca would replace any others of its own.
 	OnlyCA string `yaml:"x-ca,omitempty"`
 	PKI    struct {
@@ -49,7 +51,6 @@ type exported struct {
 		SharedRules *bool `yaml:"shared_rules,omitempty"`
 	} `yaml:"fleet,omitempty"`
 
-	serial  uint64
 	caveats []string
 }
 
@@ -60,22 +61,26 @@ func exportFor(p *policy.Signed, certs []cert.Certificate, own *policy.Own) (*ex
 	if err != nil {
 		return nil, fmt.Errorf("the host's own CAs: %w", err)
 	}
-	e := &exported{serial: p.Serial}
+	e := &exported{Serial: p.Serial}
 	e.PKI.Cert, e.PKI.Blocklist, e.PKI.DisconnectInvalid = pki.EncodeCerts(certs...), trust.Blocklist, true
 	if len(p.Trusted) == 1 && len(p.Lineage) == 1 && len(p.Dropped) == 0 && !assumed.OnlyOtherCAs {
 		e.OnlyCA = p.CAs
 	} else {
 		e.PKI.CA = pki.EncodeCerts(trust.CAs...)
 	}
+	readers := p.Trusted // whose hosts may get a file with no name
+	if len(certs) > 0 {
+		readers = certs[len(certs)-1:]
+	}
+	if slices.ContainsFunc(readers, readableBy16) && slices.ContainsFunc(p.Trusted, func(ca cert.Certificate) bool {
+		return !readableBy16(ca) && !slices.Contains(p.Lineage, pki.Fingerprint(ca))
+	}) {
+		e.caveats = append(e.caveats, "Nebula 1.6 refuses this file, as another CA that the fleet trusts has a newer format: run nebula -test before you reload")
+	}
 	if len(certs) == 0 {
 		return e, nil
 	}
 	host := certs[len(certs)-1]
-	if readableBy16(host) && slices.ContainsFunc(p.Trusted, func(ca cert.Certificate) bool {
-		return !readableBy16(ca) && !slices.Contains(p.Lineage, pki.Fingerprint(ca))
-	}) {
-		e.caveats = append(e.caveats, "Nebula 1.6 refuses this file, as another CA that the fleet trusts has a newer format")
-	}
 	e.addRoles(cfg, host, own)
 	e.addFirewall(cfg, host)
 	return e, nil
@@ -123,7 +128,7 @@ func (e *exported) addFirewall(cfg *config.Config, host cert.Certificate) {
 func (e *exported) write(w io.Writer) error {
 	text, err := yaml.Marshal(e)
 	if err == nil {
-		_, err = fmt.Fprintf(w, "# Policy %d of the fleet, from 'laneway fleet export'.\n\n%s", e.serial, text)
+		_, err = fmt.Fprintf(w, "# Policy %d of the fleet, from 'laneway fleet export'.\n\n%s", e.Serial, text)
 	}
 	return err
 }
