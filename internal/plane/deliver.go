@@ -52,6 +52,8 @@ type run struct {
 	subtype wire.Subtype
 	ecn     uint8
 	packets int
+	// mayTrail is mayTrailItsFlow for its first datagram.
+	mayTrail bool
 }
 
 // continues reports whether d is stamped like the run's packets.
@@ -89,11 +91,11 @@ func (in *Inbound) decapsulated(d *datagram, b []byte, bare bool, now mono.Time)
 		d.rx.lane.tunnel.dropData(DropLostHead, 1, now)
 		return
 	}
-	if t := d.rx.lane.tunnel; place == order.Stray && (in.late || t.Ranked() && !t.top()) { // so its flow may have gone on
-		in.dropLate(t, 1, now)
+	if place == order.Stray && in.mayTrailItsFlow(d) {
+		in.dropLate(d.rx.lane.tunnel, 1, now)
 		return
 	}
-	in.regret = in.regret || in.late && info.FirstFragment // as the rest may have been dropped for want of it
+	in.regret = in.regret || in.late && info.FirstFragment && in.mayTrailItsFlow(d) // as the rest may have been dropped for want of it
 	r := in.runOf(&flow)
 	if r != nil && r != in.latest && r.continues(d) && r.Extend(b, bare) {
 		r.added(d)
@@ -201,6 +203,7 @@ func (in *Inbound) startRun(r *run, d *datagram, flow *packet.Flow, now mono.Tim
 	}
 	stamp := order.Stamp{Rank: rank, Counter: d.Counter}
 	r.Run = order.Run{First: stamp, Last: stamp, Late: in.late, Wait: d.Subtype.Wait().Duration()}
+	r.mayTrail = in.mayTrailItsFlow(d)
 	r.lane, r.flow, r.subtype, r.packets = d.rx.lane, *flow, d.Subtype, 0
 	r.added(d)
 	in.latest = r
@@ -222,7 +225,7 @@ func (in *Inbound) write(r *run, now mono.Time) {
 	}
 	t := r.lane.tunnel
 	in.written, in.unwritten = false, false
-	overtaken := !t.Laneway() && t.peer.ranking.passedByStray(&r.Run)
+	overtaken := !t.Laneway() && t.peer.ranking.passedByStray(r)
 	switch {
 	case overtaken || !in.plane.guard.Offer(&t.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now):
 		in.refused = true

@@ -144,8 +144,8 @@ func (d *datagram) lostItsFirst() bool {
 
 // passedByStray takes a Nebula's run that is about to be written. It reports whether a fragment that was sent after it has been
 // delivered with its flow unknown, and so may have been of the same. A Nebula's stamps, unlike a Laneway's, compare across flows.
-func (r *ranking) passedByStray(run *order.Run) bool {
-	if run.Place != order.Stray && !run.Late && run.First.Rank == r.top.Load() {
+func (r *ranking) passedByStray(run *run) bool {
+	if run.Place != order.Stray && !run.mayTrail {
 		return false
 	}
 	r.mu.Lock()
@@ -154,5 +154,16 @@ func (r *ranking) passedByStray(run *order.Run) bool {
 	if !passed && run.Place == order.Stray {
 		r.strayed = run.First
 	}
-	return passed
+	return passed && run.mayTrail
+}
+
+// mayTrailItsFlow reports whether later packets of d's flow, whichever that is, may have been delivered.
+// A Nebula's threads share one counter and pass each other, but each flow keeps to one thread.
+// So its datagram also needs a sign that the network delayed it.
+func (in *Inbound) mayTrailItsFlow(d *datagram) bool {
+	r, t := d.rx, d.rx.lane.tunnel
+	if t.Ranked() && !t.top() {
+		return true
+	}
+	return in.late && (t.Laneway() || in.regret || r.sequence.Hold() > 0 || r.dataFrom != nil && *r.dataFrom != d.from)
 }

@@ -1,11 +1,13 @@
 package plane_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet"
 	"laneway/internal/packet/packettest"
@@ -168,30 +170,43 @@ func TestAPathThatSwapsFragmentsLosesOnlyItsFirstDatagram(t *testing.T) {
 	}
 }
 
+// strayFragment sends a datagram in two fragments, loses the first, and returns the second.
+func strayFragment(s *stream) datagram {
+	for _, b := range packettest.Fragments(s.packet(2000), 1, 1200) {
+		s.from.read(offloadtest.Plain(b))
+	}
+	return s.from.w.take()[1]
+}
+
 func TestANebulasLateFragmentIsDroppedThoughItsFirstIsUnknown(t *testing.T) {
-	for name, replaced := range map[string]bool{"on its tunnel": false, "on a replaced tunnel": true} {
+	for _, way := range []string{"by another path", "on a replaced tunnel", "on a path that reorders"} {
 		w, p := newPair(t, false)
 		s := newStream(p.a, p.b)
 		s.five()
-		for _, b := range packettest.Fragments(s.packet(2000), 1, 1200) {
-			p.a.read(offloadtest.Plain(b))
-		}
-		straggler := w.take()[1]
-		if replaced {
+		overtaken := s.fiveDelayed()
+		straggler := strayFragment(s)
+		if way == "on a replaced tunnel" {
 			w.connect(p.a, p.b, false, 0)
 		}
 		s.five()
 		w.pass(20 * ms)
-		s.expectLost(1)
-		w.arrive(straggler)
+		s.expectLost(6)
+		switch way {
+		case "by another path":
+			w.arriveBy(1, straggler)
+		case "on a path that reorders":
+			w.arrive(append(overtaken, straggler)...)
+		default:
+			w.arrive(straggler)
+		}
 		if w.pass(2 * time.Second); len(p.b.packets()) > 0 {
-			t.Errorf("%s, it was delivered behind later packets", name)
+			t.Errorf("%s, it was delivered behind later packets", way)
 		}
 	}
 }
 
 func TestNothingFollowsANebulasFragmentThatHasPassedIt(t *testing.T) {
-	for name, replaced := range map[string]bool{"on its tunnel": false, "on a new tunnel": true} {
+	for name, replaced := range map[string]bool{"by another path": false, "on a new tunnel": true} {
 		w, p := newPair(t, false)
 		s := newStream(p.a, p.b)
 		s.five()
@@ -208,10 +223,45 @@ func TestNothingFollowsANebulasFragmentThatHasPassedIt(t *testing.T) {
 		p.b.packets()
 		w.arrive(sent[1])
 		w.pass(20 * ms)
-		w.arrive(append(stragglers, sent[0])...)
+		port := 1
+		if replaced {
+			port = 0
+		}
+		w.arriveBy(port, stragglers...)
+		w.arriveBy(1, sent[0])
 		w.pass(2 * time.Second)
 		if n := len(p.b.packets()); n != 1 {
 			t.Errorf("%s, %d packets were delivered, want only the fragment", name, n)
 		}
 	}
+}
+
+func TestAFragmentThatAnotherOfNebulasThreadsPassesIsDelivered(t *testing.T) {
+	w, p := newPair(t, false)
+	passed := strayFragment(newStream(p.a, p.b))
+	other := newStream(p.a, p.b)
+	other.five()
+	w.pass(20 * ms)
+	other.expectLost(0)
+	w.arrive(passed)
+	if got := len(p.b.packets()); got != 1 {
+		t.Errorf("%d packets were delivered, want the fragment", got)
+	}
+}
+
+// On the wire this cannot be told from the test above.
+func TestAPathsFirstReorderingDeliversNoFragmentLate(t *testing.T) {
+	w, p := newPair(t, false)
+	s := newStream(p.a, p.b)
+	s.five()
+	straggler := strayFragment(s)
+	s.five()
+	w.pass(20 * ms)
+	s.expectLost(1)
+	w.arrive(straggler)
+	var err error
+	if len(p.b.packets()) > 0 {
+		err = errors.New("it was delivered behind later packets")
+	}
+	knownbug.Always(t, "nebulas-threads-lose-fragments", err)
 }

@@ -10,7 +10,7 @@
 A first that comes late lengthens the leg's wait at gaps, or a path that swaps fragments would lose every such datagram.
 
 **From a Nebula,** which the report had cleared, seed 9203 of `audit-chaos` then had 27 packets leave the device 0.9 s late, unseen by any program. Its path was narrow and stalled, so they are taken for such fragments.
-One that is late in its tunnel's sequence, or comes on a replaced tunnel, is now dropped as `late`.
+One that is late in its tunnel's sequence, or comes on a replaced tunnel, is now dropped as `late`. That [went too far](nebulas-threads-lose-fragments.md), and was narrowed.
 
 Seed 9206 then showed the reverse: a swapping path let a Nebula's second fragment pass its first, and both were delivered. Whatever comes late from a Nebula is now dropped if such a fragment has passed it.
 Dropping the fragment instead, as from a Laneway, would lose sound datagrams: a Nebula's counter has gaps with no loss, and it does not mark a fragment that it read ahead of its first.
