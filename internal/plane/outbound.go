@@ -195,6 +195,9 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		o.dropOutliving()
 		return
 	}
+	if t.suspect.Load() {
+		o.undoBackOff(q, it, now)
+	}
 	if !pinned {
 		if t != f.tunnel && f.awaitsLanes(t, now) {
 			t, version = f.tunnel, f.version
@@ -250,6 +253,7 @@ func (o *Outbound) route(q *Ingress, f *flow, it *item, key *packet.Flow, raw []
 	t := o.findTunnel(q, it, key, raw, now)
 	if t == nil && tcp {
 		f.postIdle = postIdlePackets // it may wait and leave a tail, which the next packet must replace
+		o.undoBackOff(q, it, now)
 	}
 	return t
 }
@@ -321,7 +325,12 @@ func (o *Outbound) reject(it *item) {
 	if !o.plane.cfg.Firewall.Rejects(firewall.Outbound) {
 		return
 	}
-	if reply := packet.AppendReject(nil, it.Data, &it.Info); len(reply) > 0 && o.io.Deliver(offload.Plain(reply)) != nil {
+	o.tellSender(packet.AppendReject(nil, it.Data, &it.Info))
+}
+
+// tellSender gives the device a packet of our own making, unless that is empty.
+func (o *Outbound) tellSender(reply []byte) {
+	if len(reply) > 0 && o.io.Deliver(offload.Plain(reply)) != nil {
 		o.plane.drop(DropDevice, 1)
 	}
 }
