@@ -17,3 +17,16 @@ The new build also has f53a75df, which saved CPU, so the last column may hide a 
 
 `main-loss` is slower in every run, and why is not traced. An earlier sitting, at 371ef0e9, gave 17.8 (17.6 to 17.9) against 18.1 (18.1 to 18.3).
 [A gateway's cost](forwarded-flows.md#cost) is from that sitting.
+
+## At 1c395371
+
+The same method, after the fixes to fragments, handovers and relays. The sandbox's host was busy: each run of 22 s waited 35 to 89 s for its vCPUs in all.
+
+| Gbit/s, each run in turn | 74acca17 | 1c395371 |
+|---|---|---|
+| `main` | 16.2, 16.1, 15.3 | 17.8, 17.0, 18.2 |
+| `main-loss` | 13.2, 16.7, 17.6 | **12.5, 16.7, 12.7** |
+| `unshaped8` | 23.4, 31.2, 37.1 | 31.0, 26.5, 33.2 |
+| `single` | 8.2, 9.0, 8.3 | 9.5, 9.4, 9.8 |
+
+That is too noisy to show a small cost, but `main-loss` has the lower median for the third time. None of these cases has a relay or a Nebula, where most of those fixes act.

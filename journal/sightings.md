@@ -26,6 +26,11 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 - In two runs of `audit-chaos`, a path that grew 100 ms longer was left as a dead one, and [its last 1 and 17 datagrams were lost](proving-a-change-of-tunnel.md#later-seeds).
 - A slow peer behind a qdisc of 10,000 packets filled a shared send socket, and another peer lost 0.4 s. With 1,000 it did not.
 - The control of `check-verdict-loss` named loss in 8 of 24 verdicts, and with 0.2.0 in 3 of 16.
+- In a full run on busy cores, `TestRoutingTableIsObeyed` (seed 411133855) saw one datagram leave by a link over 2 s after its next hop was deleted. That case then passed 120 runs of 120, with 20 copies on 7 cores.
+  A guess is the answer to a probe that the peer had sent to that link's address.
+- `audit-chaos` was clean on 27 of 39 fresh seeds, before most of the fixes that it led to. Seeds 7016 and 7120 lost packets, 7007, 7009, 7017 and 7111 stalled, and 7117 reordered fragments at a receiver of 0.2.0.
+- With `--ms 20 --older released --faults gentle,pauses,paths,hosts`, its seed 9301 had 308 packets out of order from a Nebula after a restart, in one run of three. Seed 9302 stalled TCP through a Nebula relay for 35 s.
+- With `RLIMIT_DATA` at 400 MiB, a sender of 200 transfers ran out of memory and died.
 
 ## Found by reading
 
