@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"laneway/internal/config"
 	"laneway/internal/knownbug"
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh"
@@ -28,11 +29,11 @@ func TestNebulaSpeaksFirstOnAPathThatDiedSoonAfterAnOutage(t *testing.T) {
 	})
 }
 
-// meetAndLoseThePath has a sheltered Nebula meet our host. One of them then has only these addresses to report, and their path dies.
-func (s scene) meetAndLoseThePath(ours, nebula, reporter *sim.Host, local ...netip.Addr) (flow *sim.Flow, punchedPool bool) {
+// meetAndLoseThePath has a sheltered Nebula meet our host. That then has only these addresses to report, and their path dies.
+func (s scene) meetAndLoseThePath(ours, nebula *sim.Host, local ...netip.Addr) (flow *sim.Flow, punchedPool bool) {
 	nebula.Nebula = true
 	flow = s.meet(nebula, ours, second)[0]
-	reporter.Do(func(m *mesh.Mesh, now mono.Time) { m.Observe(lighthouse.Surroundings{Local: local}, now) })
+	ours.Do(func(m *mesh.Mesh, now mono.Time) { m.Observe(lighthouse.Surroundings{Local: local}, now) })
 	s.run(5 * second)
 	s.Net.Tap = func(d sim.Datagram) bool {
 		toUs := d.From.Addr() == nebula.Public && d.To.Addr() == ours.Public
@@ -43,10 +44,13 @@ func (s scene) meetAndLoseThePath(ours, nebula, reporter *sim.Host, local ...net
 	return flow, punchedPool
 }
 
-func TestNebulaInACarriersNATLeavesADeadPath(t *testing.T) {
+func TestNebulaInANATLeavesADeadPathThoughItsPrivateAddressIsRuledOut(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		ours, nebula, _ := s.behindNATs(sim.NoNAT, sim.PreservingNAT)
-		flow, _ := s.meetAndLoseThePath(ours, nebula, nebula, netip.MustParseAddr("100.64.0.2"))
+		list, err := config.NewAllowList(map[netip.Prefix]bool{netip.MustParsePrefix("192.168.0.0/16"): false})
+		s.check(err)
+		ours.Config.Lighthouse.RemoteAllow.Global = list
+		flow, _ := s.meetAndLoseThePath(ours, nebula, ours.Public)
 		knownbug.Sometimes(s, "nebula-in-a-nat-has-one-path", overdue(flow))
 	})
 }
@@ -55,7 +59,7 @@ func TestRequestToOpenANATReportsNoAddressThatIsRuledOut(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		ours, nebula, _ := s.behindNATs(sim.NoNAT, sim.PreservingNAT)
 		var symptom error
-		if _, punchedPool := s.meetAndLoseThePath(ours, nebula, ours); punchedPool {
+		if _, punchedPool := s.meetAndLoseThePath(ours, nebula); punchedPool {
 			symptom = errors.New("the lighthouse was given ports at an address that may not be reported")
 		}
 		knownbug.Sometimes(s, "ruled-out-address-is-reported", symptom)
