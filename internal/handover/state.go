@@ -365,8 +365,6 @@ type Relay struct {
 	NewForm bool
 	// Newest is the highest counter of the frames that have been passed on.
 	Newest uint64
-	// Inner is the index of the pair's own tunnel in the last of those frames.
-	Inner uint32
 	// Awaited says that a Nebula relay has yet to grant the entry, whatever RemoteIndex is.
 	Awaited bool
 	// Holding says that the entry's datagrams are kept back. Held has them, or those that have yet to leave after a hold.

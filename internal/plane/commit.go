@@ -353,7 +353,6 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 		in.forward(now)
 	}
 	d.rx.lane.tunnel.peer.dropping.end()
-	d.relay.noteInner(d.body)
 	in.onward, in.frames = onward, append(in.frames, d.body)
 }
 

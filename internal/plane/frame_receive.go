@@ -279,9 +279,6 @@ func (in *Inbound) passOn(r *Relay, channel uint8, datagrams [][]byte, now mono.
 		r.hop.dropData(DropLate, len(datagrams), now)
 	default:
 		r.hop.peer.dropping.end()
-		if !onward.hop.Laneway() {
-			r.noteInner(datagrams[len(datagrams)-1])
-		}
 		in.forwardOn(onward, channel, datagrams, now)
 	}
 }

@@ -309,12 +309,6 @@ func (r *Relay) Newest() uint64 { return r.newest }
 // Inherit takes what Newest returned in another process.
 func (r *Relay) Inherit(newest uint64) { r.newest = newest }
 
-// Inner returns the index in the last sealed datagram that came through r and was passed on, or 0. It names the pair's own tunnel.
-func (r *Relay) Inner() wire.Index { return wire.Index(r.inner.Load()) }
-
-// SetInner is for an entry that takes another's place.
-func (r *Relay) SetInner(i wire.Index) { r.inner.Store(uint32(i)) }
-
 // Inherit continues another process's generations, and the datagrams that it had begun to read. It comes before any tunnel is added.
 func (p *Plane) Inherit(saved *handover.State) {
 	if saved.Epoch.ID != 0 {

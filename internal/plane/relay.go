@@ -30,8 +30,6 @@ type Relay struct {
 	newest uint64
 	from   Path
 	form   lastForm
-	// inner is what Inner returns.
-	inner atomic.Uint32
 	// commits orders the threads that have opened its frames. ticketed says that the one with that lock has its place.
 	commits  turn.Tickets
 	ticketed bool
@@ -126,13 +124,6 @@ func (r *Relay) overtaken(d *datagram) bool {
 	}
 	r.newest, r.from = d.Counter, d.from
 	return false
-}
-
-// noteInner takes a datagram that came through r and is to be passed on. A handshake goes by every relay, so it does not count.
-func (r *Relay) noteInner(framed []byte) {
-	if h, err := wire.ParseHeader(framed); err == nil && h.Type != wire.TypeHandshake && h.Index != r.Inner() {
-		r.SetInner(h.Index)
-	}
 }
 
 // LastUsed returns when a frame was last sent or received.

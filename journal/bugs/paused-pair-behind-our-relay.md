@@ -17,10 +17,6 @@ Our host wakes to its close too, and takes a pair with no data for 5 s to be idl
 **An attempt.** `lose` in `mesh/relay/recovery.go` left the host's own pause out of those 5 s, as the lateness of its periodic check shows it. With `never` the wait was still 17 to 18 s.
 With `always` it fell to 0.3 s, but two packets came out of order, in both runs. That was not traced, and a stall is the lesser fault, so it was dropped.
 
-**A second attempt** took the pause from the plane (`Tunnel.Paused`), once the relay had begun to [name the inner tunnel](relayed-nebula-is-stranded.md). With a real 1.11.1, no NATs and both paused for 45 s,
-the stream resumed in 0.3 s in all five runs, two of them with `never`. But in two of the three with `always`, 18 and 20 datagrams came out of order, so the change to `lose` was dropped again.
-Those runs lost about that many fewer, which suggests Nebula's own handshake queue. That was not traced, and there was no run without the change.
-
 **Test.** `TestBusyNebulaIsCalledAfterBothWerePaused`, in `internal/sim`, is the expected failure. It shows only the missing call, as its Nebula is our own code and does not stall. The stall has no test on a real Nebula.
 
 **A related lead,** from `core3-recovery` 155, 578 and 602, is [a host that did not call its relay](host-does-not-call-its-relay.md).

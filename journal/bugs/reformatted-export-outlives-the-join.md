@@ -6,6 +6,7 @@
 
 **Cause.** `join` knew an export only by its first comment.
 
-**Fix.** An export also has the key `x-fleet-export`.
+**Open.** A marking key in the export was tried, and undone. Another tester merged an export into a host's one file, and `join` then deleted the host's own firewall and ignored its blocklist.
+A mark would have to say which values came from the export.
 
 **Test.** `TestJoinKnowsAnExportThatHasLostItsComments`.

@@ -65,35 +65,27 @@ If we began the new hop to a Nebula of 1.9 or older, and no recv_error came firs
 **Another** (`vrelays4-blip-at-renewal-ends-ways`). Any packet on the new hop counted as an answer, so 1.2 s of a one-way outage at a renewal passed for a restart. That ended the idle ways too, and stranded their Nebula for 12 s.
 Only a test reply now counts, and only busy ways end: `TestOneWayOutageAtANebulasRenewalEndsNoWay`.
 
-## When the Nebula is idle, or the relay cannot tell
-
-Five cases were left, each with a wait of 10 to 20 s. The `vrelays4` and `wrelays4` testers, models, found the second and fourth.
-
-| Case | Test, in `e2e` |
-|---|---|
-| Its relay stops | `TestIdleNebulaResumesAfterItsRelayRestarts` |
-| It gives up its hop in an outage | `TestIdleNebulaResumesAfterItGaveUpOurRelay` |
-| Our relay calls a 1.6.1 again | `TestOldestNebulaKeepsItsWaysWhenOurRelayCallsItAgain` |
-| Its peer returns renewed, after 6 s | `TestNebulaBehindOurRelayResumesAfterItsPeerComesBackRenewedAndLate` |
-| Its Laneway peer crashes behind a Nebula relay | `TestNebulaBehindANebulaRelayResumesAfterItsPeerCrashes` |
-
-**Cause.** A Nebula that loses its hop keeps the tunnels inside it, and sends nothing that could be answered. The relay told it only in answer to a frame.
-
-**A wrong guess.** A lost hop looks like a restart, so it seemed that the relay must choose whom to strand: move the ways, or end them. Waiting for the new hop's confirmation had cured the fourth case, and was dropped for that reason.
-
-**Fix** (`endInner`). A forwarding entry keeps the inner index of its last sealed frame, across moves and upgrades. As it ends, or its hop is closed, the relay names that index to the Nebula in recv_errors.
-Ending the ways is then right whatever has happened, so they move only on proof, or 2 s after the new hop's confirmation with no outcome. That undoes the exceptions above for 1.6.1 and for idle ways, unless the relay may send no recv_error.
-A pair is told only if both directions took this relay, so one with a stream by a second relay keeps its tunnel.
-
-**Fix for the last case,** which had been called impossible. The [record of closes](../confirmed-closes.md) names the peers, so the next daemon calls those that were relayed. It lists them twice, which 0.2.0 can read.
-
-**Cost.** A relay reads the inner header of each frame to or from a Nebula. A renewed 1.6.1 that it calls again pays a handshake.
-
-**More tests.** `TestStoppingRelayNamesAnIdleNebulasTunnel` and `TestCrashedHostCallsItsRelayedNebula`, in `internal/sim`.
-
 ## What is left
 
-A relay that *crashes* loses those indexes. A Nebula that makes its new hop before it next sends to its peer still waits: `TestIdleNebulaResumesAfterItsRelayCrashes` is the expected failure.
-The relay would have to keep them on disk, and 0.2.0 refuses a record that holds anything but closes. That was not built.
+Behind a *Nebula* relay the wait remains, as among Nebulas, and no fix of ours is possible. That relay says nothing, and the restarted host has no keys, and cannot tell from a frame who sent it.
+`TestNebulaBehindANebulaRelayResumesAfterItsPeerCrashes` is the expected failure.
 
-By reading, the wait also remains if recv_errors are off at the relay or the Nebula, or the crashed host behind a Nebula relay has no state directory.
+So it does for a Nebula that was idle when its relay stopped: `TestIdleNebulaResumesAfterItsRelayRestarts`. The relay's close takes its entry and leaves its tunnel, so it sends nothing that could be answered.
+A stopping relay could name each inner tunnel in a recv_error, if it kept every entry's last inner index. That was not built: it would also end tunnels that have a second relay, and lose their packets in flight.
+
+A peer that comes back renewed *and* sends no recv_errors still strands a Nebula that is idle meanwhile, by reading: its ways move as they did before.
+
+A 1.6.1 that has *not* been renewed loses those 10 s, since no way moves then. That case of the test is an expected failure.
+Moving them was not tried: we cannot tell 1.6.1 from 1.9.5, which [can panic](nebula-relay-panics.md) if its relayed tunnel ends meanwhile, as it may after a cut.
+
+A Nebula that gives up its hop in an outage, after about 18 s, keeps its idle relayed tunnels too, and then loses 12 to 18 s on each. It does so behind a 1.11.1 relay as well.
+The `vrelays4` and `wrelays4` testers, models, showed it (`wrelays4-renewed-nebula-that-gave-up-its-hop`). `TestIdleNebulaResumesAfterItGaveUpOurRelay` is the expected failure.
+To the relay that looks just like a restart, so it must choose. Moving the ways cures this case and strands the senders to a restarted host. **That is a cost of the fix above:** a Nebula that was renewed in an outage of 18 to 20 s had lost nothing.
+
+A Nebula that returns renewed after 6 s or more, or at a round trip of 300 ms, still strands its sender for about 20 s (`wrelays4-slow-renewed-restart`). The relay has begun the new hop itself by then,
+so its 2 s have run out, or the unconfirmed hop passes for proof. The tester tried waiting for confirmation and counting from it. That cured 8 runs of 8 with 1.10.3 and 1.11.1, but cannot help 1.9 or older,
+and by reading it widens the cost just described, so it was not kept. `TestNebulaBehindOurRelayResumesAfterItsPeerComesBackRenewedAndLate` is the expected failure.
+
+**Tried, and undone: b5136596.** A relay named the inner tunnel in a `recv_error` as its entry ended, and a restarted daemon called the relayed Nebulas that it had lost. That cured five expected failures.
+But a tester, a model, stopped one of two relays under a pair of 1.11.1, of which only the sender listed relays. They were silent for the remaining 22 s, in 2 runs of 2, and had lost nothing before.
+By reading, the notice ends a tunnel that still has another relay. The call after a crash may be sound by itself.

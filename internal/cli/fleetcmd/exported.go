@@ -17,8 +17,6 @@ import (
 
 // exported is the part of a Nebula host's configuration that the fleet decides. It leans on no default that differs between releases.
 type exported struct {
-	// Serial tells a join what the file is, even once a tool has dropped its comments.
-	Serial uint64 `yaml:"x-fleet-export"`
 	// OnlyCA is under a key that nothing reads. A host has the CA that signed it, and pki.ca would replace any others of its own.
 	OnlyCA string `yaml:"x-ca,omitempty"`
 	PKI    struct {
@@ -51,6 +49,7 @@ type exported struct {
 		SharedRules *bool `yaml:"shared_rules,omitempty"`
 	} `yaml:"fleet,omitempty"`
 
+	serial  uint64
 	caveats []string
 }
 
@@ -61,7 +60,7 @@ func exportFor(p *policy.Signed, certs []cert.Certificate, own *policy.Own) (*ex
 	if err != nil {
 		return nil, fmt.Errorf("the host's own CAs: %w", err)
 	}
-	e := &exported{Serial: p.Serial}
+	e := &exported{serial: p.Serial}
 	e.PKI.Cert, e.PKI.Blocklist, e.PKI.DisconnectInvalid = pki.EncodeCerts(certs...), trust.Blocklist, true
 	if len(p.Trusted) == 1 && len(p.Lineage) == 1 && len(p.Dropped) == 0 && !assumed.OnlyOtherCAs {
 		e.OnlyCA = p.CAs
@@ -128,7 +127,7 @@ func (e *exported) addFirewall(cfg *config.Config, host cert.Certificate) {
 func (e *exported) write(w io.Writer) error {
 	text, err := yaml.Marshal(e)
 	if err == nil {
-		_, err = fmt.Fprintf(w, "# Policy %d of the fleet, from 'laneway fleet export'.\n\n%s", e.Serial, text)
+		_, err = fmt.Fprintf(w, "# Policy %d of the fleet, from 'laneway fleet export'.\n\n%s", e.serial, text)
 	}
 	return err
 }

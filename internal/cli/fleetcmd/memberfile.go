@@ -24,8 +24,7 @@ var exportHeader = regexp.MustCompile(`# Policy \d+ of the fleet, from 'laneway 
 const keptHeader = "# The credentials from a 'laneway fleet export', which 'laneway join' has kept."
 
 func isWholeExport(text []byte) bool {
-	text = bytes.ReplaceAll(text, []byte{0}, nil) // UTF-16 has a zero in each letter
-	return exportHeader.Match(text) || bytes.Contains(text, []byte("x-fleet-export"))
+	return exportHeader.Match(bytes.ReplaceAll(text, []byte{0}, nil)) // UTF-16 has a zero in each letter
 }
 
 func isExported(text []byte) bool {
@@ -94,7 +93,7 @@ func (s section) pinPolicy(pem string) {
 // dropExported leaves of an export only pki, as the host may have no other credentials, and may still run Nebula. The policy takes
 // the place of the rest, which would otherwise keep a port open or a lighthouse in use after the shared rules had dropped it.
 func (s section) dropExported() {
-	s.remove("static_host_map", "lighthouse", "listen", "relay", "firewall", "local_range", "x-ca", "x-fleet-export")
+	s.remove("static_host_map", "lighthouse", "listen", "relay", "firewall", "local_range", "x-ca")
 }
 
 // keepStandIns is for an export's pki. It keeps only the credentials that have a digest, so that none hides a file which is installed later.

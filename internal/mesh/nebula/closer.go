@@ -78,8 +78,6 @@ type dueClose struct {
 	sealed plane.SealedClose
 	// tunnel is nil if it was an earlier daemon's.
 	tunnel *hostmap.Tunnel
-	// stranded says that it was also relayed. No recv_error then tells the peer that it is lost, so the peer is called.
-	stranded bool
 }
 
 // CloseLost takes the encoded SealedCloses of an earlier daemon. Each is sent once its peer has a primary, unless its tunnel has been handed over.
@@ -87,25 +85,22 @@ func (c *Closer) CloseLost(record []byte, now mono.Time) error {
 	closes, err := decodeCloses(record, c.record.own)
 	known := c.record.all()
 	for _, lost := range closes {
-		if _, due := known[lost.sealed]; !due && !c.lives(lost.sealed, lost.holder) {
-			c.add(lost.peer, dueClose{sealed: lost.sealed, stranded: lost.relayed}, now)
+		if _, due := known[lost.sealed]; !due && !c.lives(lost.sealed, lost.peer) {
+			c.add(lost.peer, dueClose{sealed: lost.sealed}, now)
 		}
 	}
 	return err
 }
 
 // lives reports whether this host has the tunnel that a close would end.
-func (c *Closer) lives(sealed plane.SealedClose, at holder) bool {
-	return slices.ContainsFunc(c.Table.WithRemoteIndex(sealed.Index()), func(t *hostmap.Tunnel) bool { return t.Peer.Addr == at.peer })
+func (c *Closer) lives(sealed plane.SealedClose, peer netip.Addr) bool {
+	return slices.ContainsFunc(c.Table.WithRemoteIndex(sealed.Index()), func(t *hostmap.Tunnel) bool { return t.Peer.Addr == peer })
 }
 
 // ended returns the encoded closes of the tunnels that have.
 func (c *Closer) ended() []byte {
 	closes := c.record.all()
 	maps.DeleteFunc(closes, c.lives)
-	for sealed, at := range closes { // no crash has ended them, so nobody is to be called
-		closes[sealed] = holder{peer: at.peer}
-	}
 	return c.record.encode(closes)
 }
 
@@ -113,7 +108,7 @@ func (c *Closer) ended() []byte {
 func (c *Closer) Ensure(t *hostmap.Tunnel, now mono.Time) {
 	if t.Quirks().RevertsToOldTunnel && !hostmap.StateOf[closeState](t).ensured {
 		hostmap.StateOf[closeState](t).ensured = true
-		c.add(t.Peer.Addr, dueClose{sealed: t.SealClose(), tunnel: t}, now)
+		c.add(t.Peer.Addr, dueClose{t.SealClose(), t}, now)
 	}
 }
 
@@ -130,7 +125,7 @@ func (c *Closer) add(peer netip.Addr, due dueClose, now mono.Time) {
 	}
 	d.closes, d.expires, d.rounds, d.answered = append(d.closes, due), now.Add(closeMemory), 0, 0
 	c.byIndex[due.sealed.Index()] = d
-	c.record.add(due.sealed, holder{peer, due.stranded})
+	c.record.add(due.sealed, peer)
 	d.timer.Set(now)
 }
 
@@ -143,7 +138,7 @@ func (c *Closer) drop(d *dueCloses, i int) {
 // Adopt takes a new primary.
 func (c *Closer) Adopt(t *hostmap.Tunnel, now mono.Time) {
 	if t.Quirks().RevertsToOldTunnel {
-		c.record.add(t.SealClose(), holder{t.Peer.Addr, t.Relayed()})
+		c.record.add(t.SealClose(), t.Peer.Addr)
 	}
 	if d := c.byPeer[t.Peer.Addr]; d != nil {
 		c.round(d, now)
@@ -174,9 +169,6 @@ func (c *Closer) round(d *dueCloses, now mono.Time) {
 	switch {
 	case now >= d.expires || d.answered >= closeRounds || d.rounds >= closeRounds && len(d.requests) == 0:
 		c.settle(d, now)
-	case primary == nil && slices.ContainsFunc(d.closes, func(due dueClose) bool { return due.stranded }):
-		c.mesh.DialRelayed(d.peer, now)
-		d.timer.Set(now.Add(hostmap.SlowGap))
 	case primary == nil:
 		d.timer.Set(d.expires)
 	case !primary.Quirks().KeepsOldTunnels: // a Laneway has taken the Nebula's place

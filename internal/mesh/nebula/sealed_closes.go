@@ -13,7 +13,6 @@ import (
 )
 
 // SealedClosesVersion is that of the format that Encode returns: this host's overlay address, and then a peer's address and a close for each tunnel.
-// A relayed tunnel is listed twice.
 const SealedClosesVersion = 1
 
 const (
@@ -28,17 +27,11 @@ type SealedCloses struct {
 	changed chan struct{}
 
 	mu    sync.Mutex
-	peers map[plane.SealedClose]holder
-}
-
-// holder is the Nebula that has a tunnel.
-type holder struct {
-	peer    netip.Addr
-	relayed bool
+	peers map[plane.SealedClose]netip.Addr
 }
 
 func newSealedCloses(own netip.Addr) *SealedCloses {
-	return &SealedCloses{own: own, changed: make(chan struct{}, 1), peers: map[plane.SealedClose]holder{}}
+	return &SealedCloses{own: own, changed: make(chan struct{}, 1), peers: map[plane.SealedClose]netip.Addr{}}
 }
 
 // Changed is ready if Encode may return something new.
@@ -48,27 +41,24 @@ func (s *SealedCloses) Changed() <-chan struct{} { return s.changed }
 func (s *SealedCloses) Encode() []byte { return s.encode(s.all()) }
 
 // all returns a copy of the closes, with their peers.
-func (s *SealedCloses) all() map[plane.SealedClose]holder {
+func (s *SealedCloses) all() map[plane.SealedClose]netip.Addr {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return maps.Clone(s.peers)
 }
 
-func (s *SealedCloses) encode(peers map[plane.SealedClose]holder) []byte {
+func (s *SealedCloses) encode(peers map[plane.SealedClose]netip.Addr) []byte {
 	own := s.own.As16()
 	b := append(make([]byte, 0, savedAddrLen+len(peers)*savedCloseLen), own[:]...)
 	for _, sealed := range slices.SortedFunc(maps.Keys(peers), func(a, b plane.SealedClose) int { return bytes.Compare(a[:], b[:]) }) {
-		addr := peers[sealed].peer.As16()
+		addr := peers[sealed].As16()
 		b = append(append(b, addr[:]...), sealed[:]...)
-		if peers[sealed].relayed {
-			b = append(b, b[len(b)-savedCloseLen:]...)
-		}
 	}
 	return b
 }
 
-func (s *SealedCloses) add(sealed plane.SealedClose, at holder) {
-	s.change(func() { s.peers[sealed] = at })
+func (s *SealedCloses) add(sealed plane.SealedClose, peer netip.Addr) {
+	s.change(func() { s.peers[sealed] = peer })
 }
 
 func (s *SealedCloses) remove(sealed plane.SealedClose) {
@@ -86,7 +76,7 @@ func (s *SealedCloses) change(edit func()) {
 }
 
 type savedClose struct {
-	holder
+	peer   netip.Addr
 	sealed plane.SealedClose
 }
 
@@ -102,12 +92,7 @@ func decodeCloses(b []byte, own netip.Addr) (closes []savedClose, err error) {
 		if h, err := wire.ParseHeader(entry[savedAddrLen:]); err != nil || h.Type != wire.TypeClose {
 			return nil, errors.New("the record of tunnels holds something other than a close")
 		}
-		saved := savedClose{holder{peer: netip.AddrFrom16([savedAddrLen]byte(entry)).Unmap()}, plane.SealedClose(entry[savedAddrLen:])}
-		if last := len(closes) - 1; last >= 0 && closes[last].sealed == saved.sealed {
-			closes[last].relayed = true
-		} else {
-			closes = append(closes, saved)
-		}
+		closes = append(closes, savedClose{netip.AddrFrom16([savedAddrLen]byte(entry)).Unmap(), plane.SealedClose(entry[savedAddrLen:])})
 	}
 	return closes, nil
 }

@@ -209,7 +209,7 @@ func (r *Manager) StillRelays(t *hostmap.Tunnel, now mono.Time) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(entriesOf(t).byTarget)), func(e *Entry) bool {
 		next := e.successor()
 		switch {
-		case next == nil && e.role == Forwarder && r.renewedByNebula(t) && awaitsProof(t.Peer.Primary(), now):
+		case next == nil && e.role == Forwarder && r.renewedByNebula(t) && now.Sub(t.Peer.Primary().Created) < proofTime:
 			return true
 		case next != nil && (!next.usable() || next.state == AwaitingAck) && now.Sub(next.tunnel.Created) < hostmap.FollowTime:
 			return true

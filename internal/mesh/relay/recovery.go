@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"laneway/internal/compat"
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
@@ -34,30 +33,6 @@ func (r *Manager) SayGoodbye(t *hostmap.Tunnel, now mono.Time) {
 	if t.Relayed() || r.HasEntries(t) {
 		r.Out.Close(t, now)
 	}
-}
-
-// Closing follows our close of a replaced relay tunnel, which takes its entries from the peer at once.
-func (r *Manager) Closing(relayTunnel *hostmap.Tunnel, now mono.Time) {
-	for _, e := range unmoved(relayTunnel) {
-		r.endInner(e, now)
-	}
-}
-
-// endInner has a Nebula drop the tunnel that it sent through a forwarder's entry, as that ends. Once it lacks the entry it sends
-// nothing that could be answered. If only one direction took this relay, the pair has another, and its tunnel is left alone.
-func (r *Manager) endInner(e *Entry, now mono.Time) {
-	if !e.tunnel.Quirks().KeepsTunnelWithNoRelay || e.successor() != nil || e.other == nil || e.relay.Inner() == 0 || e.other.relay.Inner() == 0 {
-		return
-	}
-	if hop := e.tunnel.Guide(); r.mayTell(hop) {
-		for range 2 * compat.RecvErrors { // as nothing shows the loss of one
-			r.Out.RecvError(hop.Path(), e.relay.Inner(), now)
-		}
-	}
-}
-
-func (r *Manager) mayTell(hop *hostmap.Tunnel) bool {
-	return !r.Self.AsNebula && r.Self.Config.Listen.SendRecvError.Allow(hop.Path().Addr.Addr())
 }
 
 // lose ends a tunnel whose entry is gone. Its peer cannot be told, so if it is busy it is dialled by any other path.

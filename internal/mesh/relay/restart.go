@@ -10,7 +10,7 @@ import (
 )
 
 // A Nebula's handshake does not show a restart. So this host, as its relay, tests the tunnel that has been replaced,
-// and ends the entries of one that is lost. Both ends are then told, by endInner.
+// and ends the entries of one that is lost. Their senders are then told, as in EndedHere.
 
 const (
 	// lostAfter is how many rounds of tests only the new relay tunnel must answer, before the old one counts as lost.
@@ -29,30 +29,25 @@ func unmoved(t *hostmap.Tunnel) (entries []*Entry) {
 	return entries
 }
 
-// mayBeLost reports whether Nebula has been silent on a relay tunnel since it was replaced, though it still has entries.
+// mayBeLost reports whether Nebula has been silent on a relay tunnel since it was replaced, though frames still leave on it or its entries are to move.
 func (r *Manager) mayBeLost(t *hostmap.Tunnel) bool {
 	p := t.Peer.Primary()
-	return p != nil && p != t && t.Quirks().HidesRestart && t.Activity().Heard < p.ConfirmedAt && len(unmoved(t)) > 0
+	return p != nil && p != t && t.Quirks().HidesRestart && t.Activity().Heard < p.ConfirmedAt && (p.ConfirmedAt < t.Framed() || r.renewedByNebula(t)) && len(unmoved(t)) > 0
 }
 
 // renewedByNebula reports whether a relay tunnel's Nebula has come with another certificate, as it may after a reload or a restart alike.
 func (r *Manager) renewedByNebula(t *hostmap.Tunnel) bool {
 	p := t.Peer.Primary()
-	if p.Initiator() && p.Quirks().DropsTunnelOnRehandshake && !r.mesh.Health(t).ResetReceived && !r.mayTell(p) { // it may have dropped only the relay tunnel, and would never learn that its entries had ended
+	if p.Initiator() && p.Quirks().DropsTunnelOnRehandshake && !r.mesh.Health(t).ResetReceived { // so a test would prove nothing
 		return false
 	}
 	return t.Stage() == hostmap.Live && t.Quirks().HidesRestart && p.Quirks().HidesRestart && !p.Relayed() && t.Own.Fingerprint == p.Own.Fingerprint && t.Cert.Fingerprint != p.Cert.Fingerprint
 }
 
-// awaitsProof reports whether those tests may yet have an outcome. They begin once the new relay tunnel has been heard.
-func awaitsProof(primary *hostmap.Tunnel, now mono.Time) bool {
-	return primary.ConfirmedAt == 0 || now.Sub(primary.ConfirmedAt) < proofTime
-}
-
 // CheckReplaced is one round of those tests. It moves a renewed Nebula's entries once it has shown that it still has its tunnels.
 func (r *Manager) CheckReplaced(relayTunnel *hostmap.Tunnel, now mono.Time) {
 	h, p := entriesOf(relayTunnel), relayTunnel.Peer.Primary()
-	if r.renewedByNebula(relayTunnel) && p.ConfirmedAt != 0 && (!r.mayBeLost(relayTunnel) || !awaitsProof(p, now)) {
+	if r.renewedByNebula(relayTunnel) && (!r.mayBeLost(relayTunnel) || now.Sub(p.Created) >= proofTime) {
 		for _, e := range unmoved(relayTunnel) {
 			r.replay(e, now)
 			if next := e.successor(); next != nil {
@@ -66,9 +61,7 @@ func (r *Manager) CheckReplaced(relayTunnel *hostmap.Tunnel, now mono.Time) {
 	if h.tests > 0 && entriesOf(p).answered >= h.tested {
 		h.misses++
 	}
-	if h.misses >= lostAfter && r.mayTell(p) {
-		r.endUnmoved(relayTunnel, 0, now)
-	} else if h.misses >= lostAfter { // loss can look the same, and only a busy sender would make its entry again
+	if h.misses >= lostAfter { // loss can look the same, and only a busy sender would make its entry again
 		r.endUnmoved(relayTunnel, h.tested, now)
 	}
 	h.tests, h.tested = h.tests+1, now
