@@ -12,8 +12,7 @@ func (c *conntrack) copyHost(from, to uint64, now mono.Time) {
 		state
 	}
 	var flows []flow
-	c.each(func(t *table, slot int) {
-		e := &t.entries[slot]
+	c.each(func(e *entry) {
 		if k := e.loadKey(); k[keyHost] == from {
 			k[keyHost] = to
 			flows = append(flows, flow{k, e.state()})

@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"laneway/internal/offload"
 	"laneway/internal/packet"
 	"laneway/internal/wire"
 )
@@ -29,7 +30,9 @@ func (o *Outbound) tooLong(it *item, t *Tunnel) bool {
 	}
 	o.plane.drop(DropTooLong, it.Segments())
 	o.body = packet.AppendTooBig(o.body[:0], it.Data, &it.Info, t.nebulaMTU())
-	o.tellSender(o.body)
+	if len(o.body) > 0 && o.io.Deliver(offload.Plain(o.body)) != nil {
+		o.plane.drop(DropDevice, 1)
+	}
 	return true
 }
 

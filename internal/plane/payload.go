@@ -25,7 +25,6 @@ type spanning struct {
 	joined *order.Window
 }
 
-// spanState is handed over by its number, so a new one goes last.
 type spanState uint8
 
 const (

@@ -92,12 +92,11 @@ func TestASecondRestoreGetsTheLedgerAgain(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).serve()
 	north, south := r.twoLighthouses()
-	early, first, second := r.token(), "", ""
+	var first, second string
 	noneLost := changeAfterBackup(t, r, func() { first, second = r.backUp(), r.backUp(); south.stop() })
 	r.restore(first).serve()
 	north.await("done with handing back", func() bool { return r.row("late").Joined && r.row("north").Online })
-	r.signsNothing(early)
-	r.restore(second).serve().signsNothing(early)
+	r.restore(second).serve()
 	south.launch()
 	noneLost()
 }

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"math/rand/v2"
@@ -34,7 +33,6 @@ type session struct {
 	witness witness
 	// confirmed says that the authority has had nothing to add. One that may have lost a revocation sends news too, but never says that.
 	confirmed bool
-	lookedUp  []string // the host's own blocklist, as the authority last heard it
 
 	problems     []protocol.Problem
 	problemsAt   time.Time
@@ -83,13 +81,12 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 	if blocks {
 		s.caughtUp(ctx)
 	}
-	lookupErr := s.lookUpListed(ctx)
-	if blocks && lookupErr == nil && (!update.HasNews() || err != nil) { // what is refused would be news for ever
+	if blocks && (!update.HasNews() || err != nil) { // what is refused would be news for ever
 		s.confirmed = true
 		signal(s.synced)
 	}
 	s.witness.add(ctx, update.Records) // which waits for the disk
-	if err := cmp.Or(err, lookupErr); err != nil {
+	if err != nil {
 		return err
 	}
 	// The request that confirms a change is not kept waiting.

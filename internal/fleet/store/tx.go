@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"encoding/json"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 )
 
@@ -16,9 +15,8 @@ type Tx struct {
 	head      int64
 	latestPut int64
 	*dialect
-	server string                   // see dialect.readHead
-	skew   *time.Duration           // see clockSkew
-	bare   *atomic.Pointer[bareRow] // the Store's
+	server string         // see dialect.readHead
+	skew   *time.Duration // see clockSkew
 	// silence ends the transaction, unless another statement begins in time.
 	silence *time.Timer
 }

@@ -70,8 +70,9 @@ type Dial struct {
 	replaced *Dial
 	// timer makes the next try, and wait ends AwaitingBacklog or Booked.
 	timer, wait *timer.Timer
-	ownRelays   ownRelayUse
-	retry       retryPolicy
+	// byRelay says that the peer was on a relay when the dial began, or that the last dial tried one.
+	byRelay bool
+	retry   retryPolicy
 
 	// attempt has message 1, which host has made. It is nil while Resolving or Preparing.
 	attempt  *handshake.Attempt

@@ -1,0 +1,21 @@
+# Fixes that were set aside
+
+From 1c395371 on, `TestNoGrowthOver10000Tunnels` failed both full runs. In the first, each daemon grew by about 3 MB. It had passed at c63caf53, and the cause is not traced.
+So the tree went back to c63caf53, with only [one later fix](bugs/nebulas-threads-lose-fragments.md). The rest, with their journal files, are in `c63caf53..e5d34ef6`.
+
+- b5136596 cut a Nebula pair off when one of its two relays stopped. The marking key of 6b2e393c made `join` gut a config that an export was merged into.
+- 012ee5ca and 9949527c lack lines in the list of handed-over fields. `TestNebulaPeerIsLedOffALossyPath` failed the one full run that had them.
+- `TestRoutingTableIsObeyed` failed two full runs of three, once at c63caf53 (seed 411133855). `TestALinkComesAndGoes` fails 5 of 48 with 16 copies on 5 cores. Neither is traced.
+
+## Finds that have no test in this tree
+
+The testers were models, and showed each on real daemons.
+
+- A join empties a running Nebula's exported blocklist. An export with no first comment keeps its rules after a join.
+- A scalar under `fleet:` erases `fleet.policy`. A dropped CA stays trusted if only root can read `other-cas.pem`, if `fleet.yml` is lost, or while a lighthouse is down.
+- After a rollback, Nebula admits the renewal of a peer on the host's own blocklist, and `nebula.yml` overrides the export.
+- `export` can give a replaced key's certificate. With no name it can stop 1.6.1, and a saved export defeats its guard.
+- A restore can drop a CA that was trusted again, or forget a running ephemeral host. With `--trust-database` it can lose a group. A failed `fleet groups` still cuts the host off.
+- An expired host never learns that the authority has moved. An adopted host's expired blocklist entry raises `LanewayMissedPush`.
+- A lighthouse that has just started fails musl's search list, and denies the name of a host that renewed meanwhile.
+- Opening a Nebula's NAT reports an address that `local_allow_list` forbids, and misses NATs on 100.64/10. An idle Nebula's path is not watched after an outage.
