@@ -36,11 +36,15 @@ func withSlowTCP(t *testing.T, versions []string, play func(t *testing.T, l *lab
 
 // connectOverlay returns both ends of a TCP connection, which lasts as long as the test.
 func connectOverlay(t *testing.T, a, b node) (from, to net.Conn) {
+	return connectAt(t, a, b, b.Host.Overlay)
+}
+
+func connectAt(t *testing.T, a, b node, addr netip.Addr) (from, to net.Conn) {
 	ln, err := b.Host.Listen(80)
 	check(t, err)
 	defer ln.Close()
 	check(t, a.Host.Do(func() (err error) {
-		from, err = net.Dial("tcp", netip.AddrPortFrom(b.Host.Overlay, 80).String())
+		from, err = net.Dial("tcp", netip.AddrPortFrom(addr, 80).String())
 		return err
 	}))
 	t.Cleanup(func() { from.Close() })

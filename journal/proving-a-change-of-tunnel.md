@@ -58,3 +58,18 @@ The closes of a peer that has gone are kept for 10 minutes or more, in about 300
 | 9202, 9203, 9204, 9208 | TCP segments lost, with `window_queue` drops at their senders. Whether those paths were full was not traced |
 | 9201, 9206, 9208 | Stalls of over 3 s. Only 9206 was compared, and stalls as long without these changes |
 | 9207 | One datagram dropped as `lost_head` as its receiver upgraded. By reading, a packet that has come in part is not handed over. Not traced |
+
+## Later seeds
+
+| Seed | Seen | Cause |
+|---|---|---|
+| 9202 | `window_queue` drops after an upgrade | [The window was not handed over](bugs/upgrade-shrinks-a-window.md). Fixed |
+| 9206 | A Nebula's fragment passed its first | [Fixed](bugs/fragments-pass-their-flow.md) |
+| 7105 | Loss to a Nebula at a renewal | [A slow thread's batch](bugs/renewal-drops-a-slow-threads-batch.md). Fixed |
+| 7109 | The last 29 kB of a burst were lost as its receiver upgraded | It fits [a super-packet that had come in part](bugs/upgrade-loses-half-a-packet.md), which that build did not hand over |
+| 9208 | After a close, 38 of a relayed Nebula's packets came 0.2 s late | They fit Nebula's own queue during a handshake. The checker cannot see a relayed handshake, so it does not excuse them |
+| 7002 | `window_queue` drops through a relay | A logging build showed a level 30 ms of delay that passed for a queue. In 6 s the window fell from 171 to 68 kB, and the rate by less than the 1.5 times that `rerouted` needs. Not fixed |
+| 7013, 7113 | 1 and 17 datagrams lost as a path grew 100 ms longer. In the second the sender was also paused | The lane failed over. Its wait runs from the oldest unacknowledged datagram, so the newest had only 32 and 2 ms. Not fixed |
+
+For the last, a wait of 128 ms after every failover was tried. It failed `TestAnswerThatWasOnceLateDoesNotSlowASearch`, and two simulations did not show the loss.
+The next to try is in the receiver: wait until 150 ms after the flow's last delivery. That costs a dead path little, but does not cover the paused sender.

@@ -2,7 +2,6 @@
 
 None is traced. Unless a line says otherwise, it was seen once or twice, and nobody has tried again. The testers were models.
 
-- Upgrades of a sender behind a full rate cap [reordered 73 fragments of 20 kB datagrams](bugs/capped-upgrade-reorders-fragments.md), in one run of one. It may be a regression.
 - After failover to a path that is 30 times slower, TCP [can, rarely, stall for over 2 s](slower-failover.md#what-is-left).
 - After a Nebula relay restarted, [one pair of twelve lost 3.3 s](bugs/restarted-nebula-relay-stays-shut.md).
 - On one kind of full shaper, [UDP to a Nebula loses 16 to 28%](bugs/full-path-to-nebula-stalls-tcp.md), where a Nebula sender's loses 8%.
@@ -23,9 +22,15 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
   The vetting of moves was suspected, but that proves nothing either way: without it, 48 of 48 passed.
 - `TestOrderOfWholeAndFragmentedDatagrams` saw reordering once. It has passed in every full run since.
 - In 4 of 20 runs of `audit-chaos`, [TCP segments were lost beside `window_queue` drops](proving-a-change-of-tunnel.md#chaos), on paths that may not have been full.
-- 56 TCP packets were lost as a relayed, striped sender was upgraded, and up to 0.04% of UDP to a relayed Nebula in other runs with upgrades.
+- In runs with upgrades, up to 0.04% of UDP to a relayed Nebula was lost.
+- In two runs of `audit-chaos`, a path that grew 100 ms longer was left as a dead one, and [its last 1 and 17 datagrams were lost](proving-a-change-of-tunnel.md#later-seeds).
 - A slow peer behind a qdisc of 10,000 packets filled a shared send socket, and another peer lost 0.4 s. With 1,000 it did not.
 - The control of `check-verdict-loss` named loss in 8 of 24 verdicts, and with 0.2.0 in 3 of 16.
+- In a full run on busy cores, `TestRoutingTableIsObeyed` (seed 411133855) saw one datagram leave by a link over 2 s after its next hop was deleted. That case then passed 120 runs of 120, with 20 copies on 7 cores.
+  A guess is the answer to a probe that the peer had sent to that link's address.
+- `audit-chaos` was clean on 27 of 39 fresh seeds, before most of the fixes that it led to. Seeds 7016 and 7120 lost packets, 7007, 7009, 7017 and 7111 stalled, and 7117 reordered fragments at a receiver of 0.2.0.
+- With `--ms 20 --older released --faults gentle,pauses,paths,hosts`, its seed 9301 had 308 packets out of order from a Nebula after a restart, in one run of three. Seed 9302 stalled TCP through a Nebula relay for 35 s.
+- With `RLIMIT_DATA` at 400 MiB, a sender of 200 transfers ran out of memory and died.
 
 ## Found by reading
 

@@ -17,6 +17,8 @@ const (
 	CloseAfter = 250 * time.Millisecond
 	// AckDelay is how much later than a test's reply TCP behind it may answer. Linux delays an acknowledgement by 40 ms.
 	AckDelay = 100 * time.Millisecond
+	// defaultMTU is its tun.mtu.
+	defaultMTU = 1300
 )
 
 // caution is the path.Path.Caution of the path in use. Its probes cross the network twice, and a move costs a skip of the counter.
@@ -53,6 +55,9 @@ const (
 
 // suspectLong is how many long datagrams a path is taken to have lost, if it takes the place of a narrow one.
 const suspectLong = 3
+
+// clearingData is how many datagrams, of both directions, make one gap in the peer's a fair loss.
+const clearingData = 2 / path.FairLoss
 
 // The tunnel's own load.
 const (
@@ -112,6 +117,8 @@ const (
 	firstProbes = 8
 	// Probes cannot show that a path carries data well, so a tunnel in use stays off a lossy or narrow one for holdDown.
 	holdDown = 5 * time.Minute
+	// rareGap outlasts the silence between polls that come once a minute.
+	rareGap = 90 * time.Second
 	// maxBackoff bounds every back-off.
 	maxBackoff = 30 * time.Second
 )

@@ -4,6 +4,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
+	"laneway/internal/wire"
 )
 
 // Loss is what a tunnel's paths have lost. A move resets none of it.
@@ -30,6 +31,13 @@ type gaps struct {
 	// lastGap is when data last went missing. awaitFull says that only a full-size datagram counts as long.
 	lastGap   mono.Time
 	awaitFull bool
+	// outgrow, unless 0, is a length that passes while others may not, so that only a greater one counts as long.
+	outgrow int
+	// lastUnfair is when a reading last had more gaps than chance explains, and lossBegan when one last had the first in a long time.
+	lastUnfair, lossBegan mono.Time
+	// carried is Counters.Datagrams as of struck. dormant says that this is too long ago to be worth any tests.
+	carried uint64
+	dormant bool
 	// deep is when a deepQueue last stood.
 	deep mono.Time
 	// moved says that the next reading will see the losses of a move, which are no evidence against the new path.
@@ -70,7 +78,7 @@ func (w *Monitor) read(v View, now mono.Time) mono.Time {
 	if w.excused {
 		w.current.Excuse(now)
 	}
-	if !g.back.LosingLong() && now.Sub(g.lastLong) > lightInterval {
+	if !g.watchful() && now.Sub(g.lastLong) > lightInterval {
 		return mono.Never
 	}
 	return g.read.Add(Interval)
@@ -78,17 +86,18 @@ func (w *Monitor) read(v View, now mono.Time) mono.Time {
 
 // readLengths takes some data that has gone missing on the way back.
 func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
-	g, longCame := &w.gaps, w.gaps.showsWidth(v, lost, now)
+	g := &w.gaps
+	g.age(v, w.current.Route.Relay != nil, now)
+	if lost > 0 && g.lossless(now) {
+		g.lossBegan = now
+	}
+	if unfair {
+		g.suspectLength(v, w.prober.lastLost, now)
+	}
+	longCame := g.showsWidth(v, lost, now)
 	if longCame {
 		g.lastLong, lost = now, min(lost, 1) // the loss may have followed it
-	}
-	// Only a long datagram shows that a move has helped, and TCP's retries are by then far apart.
-	_, failed := g.back.Fault()
-	unproved := failed > g.lastLong && g.lastLong != 0 && now.Sub(g.lastLong) < maxBackoff
-	// Replies to rare polls are far apart too, so the evidence stands while none of the peer's data arrives. A relayed tunnel has no path to leave.
-	unproved = unproved || w.current.Route.Relay == nil && v.DataHeard < g.struck && now.Sub(g.struck) < maxBackoff
-	if longCame || now.Sub(g.struck) > 2*lightInterval && !unproved {
-		g.back.Reset()
+		g.clear()
 	}
 	// An overloaded host drops bursts of acknowledgements, and few tests. With no long datagram of late, that would look the same.
 	if rtt := &w.current.RTT; max(rtt.Smoothed, rtt.Latest)-rtt.Min >= deepQueue {
@@ -107,7 +116,7 @@ func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 	// So does that of all the peer's data, however little.
 	if lost > 0 && !g.moved && (unfair || v.DataHeard <= g.read && !w.searching() || g.back.LosingLong() || now.Sub(g.lastLong) < lightInterval) {
 		w.prober.ledger.LostLong(&g.back, lost, now)
-		g.struck = now
+		g.struck, g.carried, g.dormant = now, v.Datagrams, false
 	}
 	if g.back.State(now) == path.Failed {
 		g.back.Reset()
@@ -115,19 +124,63 @@ func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 	}
 }
 
+// age drops old evidence that the way back is narrow. Replies to rare polls are far apart, so time alone
+// does that only for a relayed tunnel, which has no path to leave. Enough data does, as the loss may then be chance.
+func (g *gaps) age(v View, relayed bool, now mono.Time) {
+	// Only a long datagram shows that a move has helped, and TCP's retries are by then far apart.
+	_, failed := g.back.Fault()
+	unproved := failed > g.lastLong && g.lastLong != 0 && now.Sub(g.lastLong) < maxBackoff
+	stalled := !relayed && v.DataHeard < g.struck && now.Sub(g.struck) < maxBackoff
+	g.dormant = now.Sub(g.struck) > 2*lightInterval && !unproved && !stalled
+	if g.dormant && (relayed || v.Datagrams-g.carried > clearingData) {
+		g.clear()
+	}
+}
+
+func (g *gaps) clear() {
+	g.back.Reset()
+	g.outgrow = 0
+}
+
+func (g *gaps) lossless(now mono.Time) bool { return g.lastGap == 0 || now.Sub(g.lastGap) > memory }
+
+// watchful reports whether the next gap is looked for, as it may show the way back to be narrow.
+func (g *gaps) watchful() bool { return g.back.LosingLong() && !g.dormant }
+
+// suspectLength takes a reading with many gaps. If they come out of the blue, or go on, and yet spare the tests, they may be
+// datagrams that are longer than those which arrive.
+func (g *gaps) suspectLength(v View, testLost, now mono.Time) {
+	sudden, lasting := g.lossBegan >= g.read, g.lastUnfair == g.read
+	g.lastUnfair = now
+	switch {
+	case testLost != 0 && now.Sub(testLost) < lightInterval:
+		g.outgrow = 0
+	case !sudden && !lasting:
+	case v.FullCame == g.last.FullCame:
+		g.awaitFull, g.outgrow = true, 0
+	case !fillsMTU(v.LongestCame, v.MTU):
+		g.outgrow = v.LongestCame
+	}
+}
+
+// fillsMTU reports whether the peer is unlikely to send a longer datagram. Its MTU is most likely ours, or its default.
+func fillsMTU(size, ours int) bool {
+	return size >= ours || size >= defaultMTU && size <= defaultMTU+2*wire.Overhead // a relay's frame has two headers
+}
+
 // showsWidth reports whether what has come clears the way back of being narrow. Loss that begins just as the full-size
 // datagrams end may be theirs, whatever else arrives. Where there was loss before, it is more likely that a transfer has ended.
 func (g *gaps) showsWidth(v View, lost int, now mono.Time) bool {
 	fullCame := v.FullCame != g.last.FullCame
 	if fullCame {
-		g.awaitFull = g.lastGap == 0 || now.Sub(g.lastGap) > memory
+		g.awaitFull = g.lossless(now)
 	} else if g.lastGap < g.lastLong && now.Sub(g.lastLong) > lightInterval {
 		g.awaitFull = false // they ended with no loss
 	}
 	if lost > 0 {
 		g.lastGap = now
 	}
-	return fullCame || v.LongCame != g.last.LongCame && !g.awaitFull
+	return (fullCame || v.LongCame != g.last.LongCame && !g.awaitFull) && (g.outgrow == 0 || v.LongestCame > g.outgrow)
 }
 
 // overloaded reports whether a deepQueue has stood of late, which is more likely in a host than on a path.

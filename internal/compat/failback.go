@@ -27,6 +27,8 @@ type failback struct {
 	turn   int
 	// leavesBackup says that this attempt is by a cheaper link than the one in use.
 	leavesBackup bool
+	// lostRareLong says that the primary was last left for being narrow, on the slow evidence of light traffic.
+	lostRareLong bool
 	// retry is when the next attempt begins, or the next probe of this one leaves.
 	retry path.Backoff
 	stage stage
@@ -164,7 +166,7 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 	if now < f.retry.At {
 		return f.retry.At
 	}
-	idle, probesWork := !flowing(v, 2*memory, now), w.probesWork(v)
+	idle, probesWork := !flowing(v, f.idleAfter(), now), w.probesWork(v)
 	unanswered := f.probes > 0 && target.Answered < f.probed
 	switch {
 	case w.searching() || f.tested():
@@ -188,6 +190,14 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 		w.tests.needed = true
 	}
 	return f.retry.At
+}
+
+// idleAfter is how long a tunnel must be without data to return in spite of a hold-down.
+func (f *failback) idleAfter() time.Duration {
+	if f.lostRareLong {
+		return rareGap
+	}
+	return 2 * memory
 }
 
 // run returns how many probes in a row a path must answer, on the link that is in use.

@@ -246,6 +246,9 @@ func (w *Monitor) move(to *path.Path, why path.Fault, now mono.Time) {
 	if why == path.Narrow { // nothing can show that the new way back is wider
 		w.backOffNarrow(now)
 	}
+	if from == w.failback.primary {
+		w.failback.lostRareLong = why == path.Narrow && w.light()
+	}
 	if f.reason = why; f.origin == nil {
 		f.origin = &from
 	}

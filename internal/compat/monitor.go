@@ -22,6 +22,8 @@ import (
 // View is what the caller knows of the tunnel and the host.
 type View struct {
 	plane.Counters
+	// MTU is that of this host's device.
+	MTU int
 	// Ports is how many local ports there are. Pairs returns the pairs of addresses that may reach the peer, on slot 0.
 	// It adds those on backup links if costly is set. Cheaper returns a route, or its like on a better link.
 	Ports   int
@@ -163,9 +165,9 @@ func (w *Monitor) use(p *path.Path, why path.Fault, now mono.Time) {
 	if why != "" {
 		p.SuspectLoss(1)
 	}
-	if why == path.Narrow {
+	if why == path.Narrow || p.Route == w.failback.primary && w.failback.lostRareLong {
 		w.prober.ledger.LostLong(&w.gaps.back, suspectLong, now)
-		w.gaps.struck = now
+		w.gaps.struck, w.gaps.carried, w.gaps.dormant = now, w.gaps.last.Datagrams, false
 	}
 }
 

@@ -168,7 +168,7 @@ func (w *Monitor) due(v View, now mono.Time) mono.Time {
 	fresh, pto, wait := v.Datagrams-t.covered, w.current.RTT.PTO(), v.DataHeard.Sub(v.DataSpoke)
 	switch {
 	// Data that stops may have been stopped by the path.
-	case fresh >= busyDatagrams || now.Sub(t.busy) < lightInterval*3/2 || w.gaps.back.LosingLong():
+	case fresh >= busyDatagrams || now.Sub(t.busy) < lightInterval*3/2 || w.gaps.watchful():
 		return now
 	case fresh > 0 && wait > 0 && wait <= pto && w.current.RTT.Known && t.standIns < maxStandIns && (now.Sub(t.last) < standInTime || w.strained(now)):
 		// Data that comes within a round trip of ours, and not otherwise, is almost surely its answer.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 	"net/netip"
+	"slices"
+	"strings"
 )
 
 // What "fleet export" and "join" leave in a file that Nebula reads too.
@@ -31,7 +33,36 @@ func CredentialDigest(value string) (_ string, err error) {
 			return "", err
 		}
 	}
-	return fmt.Sprintf("sha256:%x", sha256.Sum256(text)), nil
+	return Digest(string(text)), nil
+}
+
+// Digest identifies some lines, such as a blocklist's entries.
+func Digest(lines ...string) string {
+	return fmt.Sprintf("sha256:%x", sha256.Sum256([]byte(strings.Join(lines, "\n"))))
+}
+
+// dropNebulasBlocklist leaves to the policy the entries that a join has kept for Nebula, unless somebody has edited them.
+func (b *treeBuilder) dropNebulasBlocklist(file *node) {
+	pki := file.fields["pki"]
+	if pki == nil {
+		return
+	}
+	list, replaces := pki.fields["blocklist"], pki.fields[ReplacesKey]
+	if list == nil || replaces == nil || replaces.fields["blocklist"] == nil {
+		return
+	}
+	var entries []string
+	for _, item := range list.items {
+		entries = append(entries, item.text)
+	}
+	if Digest(entries...) == replaces.fields["blocklist"].text {
+		list.items = nil
+		slices.Sort(entries)
+		b.restrictions = slices.DeleteFunc(b.restrictions, func(w restriction) bool {
+			_, dropped := slices.BinarySearch(entries, w.word.text)
+			return dropped && w.word.file == list.file
+		})
+	}
 }
 
 // ownCredentials has the last pki.ca and pki.cert that were no stand-ins, by name.

@@ -27,3 +27,15 @@ func FuzzParseSharedRules(f *testing.F) {
 		}
 	})
 }
+
+func TestAMistypedSectionTakesNoHostOutOfItsFleet(t *testing.T) {
+	for _, name := range []string{"a.yml", "z.yml"} {
+		for _, typo := range []string{"fleet:\n  shared_rules:false", "fleet:\n  - shared_rules: false"} {
+			r := &report{}
+			d := Draft{Files: map[string][]byte{"fleet.yml": []byte("fleet: {policy: pinned}"), name: []byte(typo)}}
+			if f, err := read(r, "", d.sources()); err != nil || f.Config.Fleet.Policy != "pinned" || len(r.warnings)+len(r.errors) == 0 {
+				t.Errorf("%q in %s hides the policy, or passes in silence: %v, %v", typo, name, r.warnings, err)
+			}
+		}
+	}
+}

@@ -91,6 +91,7 @@ func read(r *report, path string, sources []source) (*File, error) {
 			return nil, err
 		}
 		own.overrule(r, tree)
+		builder.dropNebulasBlocklist(tree)
 		if root != nil {
 			tree = merge(r, "", root, tree)
 		}

@@ -25,6 +25,13 @@ func merge(r *report, key string, earlier, later *node) *node {
 			earlier.set(name, child)
 		}
 		return earlier
+	case known().sections[key] && isOwnKey(key+".") && (earlier.kind == yaml.MappingNode || later.kind == yaml.MappingNode):
+		section, mistake := earlier, later
+		if later.kind == yaml.MappingNode {
+			section, mistake = later, earlier
+		}
+		r.warn(mistake.problem(key, "expected a section, with its keys indented below it; ignored"))
+		return section
 	case earlier.kind == yaml.SequenceNode && later.kind == yaml.SequenceNode,
 		key == "pki.blocklist", key == "pki.blacklist": // written as single strings, one revocation must not replace another
 		return &node{kind: yaml.SequenceNode, file: later.file, line: later.line, items: slices.Concat(asItems(later), asItems(earlier))}

@@ -54,7 +54,7 @@ func load(path string, before memory) (*loaded, error) {
 	cfg, material := l.member.apply(file.Config, material)
 	if l.left != nil {
 		material.Revoked, l.warnings = l.left.state.Revoked(), append(l.warnings, l.left.warning())
-		material.Expelled = l.left.state.Expels
+		material.Expelled, material.CAs = l.left.state.Expels, l.left.stillTrusted(material.CAs)
 	}
 	id, err := pki.New(material, time.Now())
 	if err != nil {

@@ -39,6 +39,15 @@ func (f *leftFleet) warning() string {
 		"put fleet.yml back or run 'laneway join', or to leave the fleet, delete " + agent.StoredAt(f.dir) + " and restart"
 }
 
+// stillTrusted takes away the CAs that the fleet has retired or dropped. A host that had no others gets the fleet's last.
+func (f *leftFleet) stillTrusted(own []cert.Certificate) []cert.Certificate {
+	_, member := f.state.Policy.Apply(config.Default(), pki.Material{CAs: own})
+	if kept := slices.DeleteFunc(slices.Clone(own), func(ca cert.Certificate) bool { return !pki.Among(member.CAs, ca) }); len(kept) > 0 {
+		return kept
+	}
+	return member.CAs
+}
+
 // readFleet sets member or left, or neither.
 func (l *loaded) readFleet(path string, m pki.Material, before memory) error {
 	cfg, dir := l.file.Config, l.state

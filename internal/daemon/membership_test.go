@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/slackhq/nebula/cert"
 
@@ -56,5 +57,17 @@ func TestAHostKeepsItsFleetsStateUnderAnotherConfigPath(t *testing.T) {
 			}
 		}
 		check(os.RemoveAll(string(dir)))
+	}
+}
+
+func TestAHostThatLosesItsFleetFileTrustsNoCAThatTheFleetHasEnded(t *testing.T) {
+	fleet, retired, dropped, other := policytest.New(), policytest.New().CA.Cert, policytest.New().CA.Cert, policytest.New().CA.Cert
+	p := fleet.Policy(2, 0)
+	p.Lineage, p.Dropped = []string{pki.Fingerprint(retired)}, policy.Drops{pki.Fingerprint(dropped): time.Now()}
+	left := &leftFleet{state: &agent.State{Policy: p}}
+	for want, own := range map[cert.Certificate][]cert.Certificate{other: {retired, dropped, other}, fleet.CA.Cert: {retired, dropped}} {
+		if got := left.stillTrusted(own); pki.EncodeCerts(got...) != pki.EncodeCerts(want) {
+			t.Errorf("of %d CAs, the host trusts %v", len(own), got)
+		}
 	}
 }

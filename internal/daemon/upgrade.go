@@ -119,7 +119,7 @@ func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answe
 	}
 	next := &succession{current: current, answer: answer}
 	if err == nil {
-		setup.Conntrack = p.firewall.Save(mono.Now())
+		setup.ConnTable, setup.Conntrack = p.firewall.SaveTable(), p.firewall.Save(mono.Now())
 		warmHeap(len(setup.Certs) * savedMemory)
 		d.log.Info("Upgrading", "program", program)
 		next.Successor, err = upgrade.Start(ctx, []string{program, "-config", d.ConfigPath, "-" + HandoverFlag}, setup)
@@ -158,15 +158,16 @@ func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 	state := stopped.mesh.Save(mono.Now())
 	served := stopped.dns.Save(mono.Now())
 	state.Conntrack, state.Served = <-changed, served
-	state.LearnsNames = stopped.dns.Learning(mono.Now())
+	state.LearnsNames, state.Departed = stopped.dns.Learning(mono.Now()), stopped.firewall.SaveDeparted(mono.Now())
 	peers := state.NumPeers()
 	state.SendSockets, state.DNS = d.edge.ports.UsedSendSockets(), next.dns
 	if err := next.Transfer(state); err != nil {
 		defer d.carryOn(next.answer, err)
 		state.Conntrack, state.Served = stopped.firewall.Save(mono.Now()), served
-		p, err := d.rebuild(next.current, state.Whole())
+		table := stopped.firewall.SaveTable()
+		p, err := d.rebuild(next.current, table, state.Whole())
 		if err != nil { // the state itself may be what the successor refused
-			p, err = d.rebuild(next.current, &handover.State{Conntrack: state.Conntrack, Served: served, LearnsNames: state.LearnsNames, DNS: state.DNS})
+			p, err = d.rebuild(next.current, table, &handover.State{Conntrack: state.Conntrack, Departed: state.Departed, Served: served, LearnsNames: state.LearnsNames, DNS: state.DNS})
 		}
 		if err == nil { // for the tunnels that have gone with the successor
 			err = p.mesh.CloseLost(stopped.mesh.SealedCloses().Encode(), mono.Now())
@@ -192,12 +193,13 @@ func (d *process) passOnSignals() {
 }
 
 // rebuild makes new parts in this process, from its own saved state.
-func (d *process) rebuild(current *inForce, state *handover.State) (*parts, error) {
+func (d *process) rebuild(current *inForce, table handover.ConnTable, state *handover.State) (*parts, error) {
 	p, err := assemble(current.cfg, current.id, d.edge, d.Version, d.log)
 	if err != nil {
 		return nil, err
 	}
 	p.heir, d.edge.stale = p.mesh.Expect(nil), true
+	p.firewall.InheritTable(table)
 	if err := p.inherit(state, state.EachPeer); err != nil {
 		return nil, err
 	}
@@ -207,6 +209,7 @@ func (d *process) rebuild(current *inForce, state *handover.State) (*parts, erro
 // takeOver fills new parts with the old process's state. It returns what to call once they have started.
 func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce) (began func(context.Context), err error) {
 	p.heir = p.mesh.Expect(old.Certs, old.Paths...)
+	p.firewall.InheritTable(old.ConnTable)
 	p.firewall.Inherit(old.Conntrack, mono.Now())
 	room := len(old.Conntrack)*flowMemory + len(old.Certs)*peerMemory
 	old.Setup = handover.Setup{} // which frees it
@@ -256,6 +259,7 @@ func (p *parts) inherit(state *handover.State, peers iter.Seq[*handover.Peer]) e
 	conntrack.Go(func() {
 		handover.InParts(state.Conntrack, func(part []handover.Conn) { p.firewall.Inherit(part, mono.Now()) })
 	})
+	p.firewall.InheritDeparted(state.Departed, mono.Now())
 	p.dns.Inherit(state.Served, mono.Now())
 	p.dns.LearnFor(state.LearnsNames, mono.Now())
 	if err := p.heir.Inherit(state, peers, mono.Now()); err != nil {

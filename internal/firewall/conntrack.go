@@ -27,6 +27,8 @@ type conntrack struct {
 	// choice of what to evict depends on it.
 	seed  key
 	limit int // buckets in a shard
+	// inherited says that the seed is another process's.
+	inherited bool
 
 	// Every packet reads tables, so the padding keeps the written shards off its
 	// cache lines.
@@ -144,13 +146,13 @@ func (c *conntrack) remove(hash uint64, k *key) {
 }
 
 // each visits every entry, with its shard locked.
-func (c *conntrack) each(visit func(*entry)) {
+func (c *conntrack) each(visit func(t *table, slot int)) {
 	for i := range c.shards {
 		c.shards[i].Lock()
 		t := c.tables[i].Load()
 		for slot := 0; t != nil && slot < len(t.entries); slot++ {
 			if t.used(slot) {
-				visit(&t.entries[slot])
+				visit(t, slot)
 			}
 		}
 		c.shards[i].Unlock()

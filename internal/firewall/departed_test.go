@@ -1,11 +1,9 @@
 package firewall
 
 import (
-	"errors"
+	"reflect"
 	"testing"
 	"time"
-
-	"laneway/internal/knownbug"
 )
 
 func TestOnlyTheSameKeyTakesADepartedPeersFlows(t *testing.T) {
@@ -41,9 +39,9 @@ func TestARenamedPeerKeepsItsFlowsAcrossAnUpgrade(t *testing.T) {
 	r.expect(Allow, Outbound, web, "udp 10.0.0.1:1 10.0.0.2:2")
 	r.Depart(web)
 	next.Inherit(r.Save(r.now), r.now)
-	var symptom error
-	if !next.AwaitsFlows(renamed) {
-		symptom = errors.New("the successor has no flows for the peer")
+	if next.InheritDeparted(r.SaveDeparted(r.now), r.now); !reflect.DeepEqual(next.Departed(web.addrs[0]), web) {
+		t.Errorf("the successor knows the peer as %+v", next.Departed(web.addrs[0]))
 	}
-	knownbug.Always(t, "renamed-peer-loses-flows", symptom)
+	next.Arrive(renamed, nil, r.now)
+	next.expect(Allow, Inbound, renamed, "udp 10.0.0.2:2 10.0.0.1:1")
 }

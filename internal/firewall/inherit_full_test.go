@@ -1,24 +1,23 @@
 package firewall
 
 import (
-	"fmt"
 	"testing"
 
-	"laneway/internal/knownbug"
+	"laneway/internal/handover"
 )
 
-// The successor hashes with another seed, so other buckets fill up.
+// 0.2.0 does not hand its seed over, so other buckets fill up.
 func TestATableThreeQuartersFullIsInheritedWhole(t *testing.T) {
-	if err := inheritTable(t, 3); err != nil {
-		t.Error(err)
-	}
+	inheritTable(t, 3, func(*Firewall) handover.ConnTable { return handover.ConnTable{} })
 }
 
 func TestAFullTableIsInheritedWhole(t *testing.T) {
-	knownbug.Sometimes(t, "upgrade-evicts-firewall-flows", inheritTable(t, 4))
+	for _, quarters := range []int{4, 8} {
+		inheritTable(t, quarters, (*Firewall).SaveTable)
+	}
 }
 
-func inheritTable(t *testing.T, quarters int) error {
+func inheritTable(t *testing.T, quarters int, shape func(*Firewall) handover.ConnTable) {
 	const buckets = 128
 	flows := shardCount * buckets * ways * quarters / 4
 	r := newRig(t, plainHost, outboundOnly)
@@ -28,9 +27,9 @@ func inheritTable(t *testing.T, quarters int) error {
 	for range 5 {
 		next := newRig(t, plainHost, outboundOnly)
 		next.flows.limit = buckets
-		if next.Inherit(saved, r.now); next.flows.size() != len(saved) {
-			return fmt.Errorf("%d of %d flows were inherited", next.flows.size(), len(saved))
+		next.InheritTable(shape(r.Firewall))
+		if next.Inherit(saved, r.now); next.flows.size() != len(saved) || len(next.Save(r.now)) != len(saved) {
+			t.Fatalf("%d of %d flows were inherited", next.flows.size(), len(saved))
 		}
 	}
-	return nil
 }

@@ -12,7 +12,8 @@ func (c *conntrack) copyHost(from, to uint64, now mono.Time) {
 		state
 	}
 	var flows []flow
-	c.each(func(e *entry) {
+	c.each(func(t *table, slot int) {
+		e := &t.entries[slot]
 		if k := e.loadKey(); k[keyHost] == from {
 			k[keyHost] = to
 			flows = append(flows, flow{k, e.state()})

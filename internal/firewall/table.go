@@ -69,12 +69,17 @@ func (t *table) find(hash uint64, k *key) (slot int, s state, ok bool) {
 func (t *table) vacancy(hash uint64) (slot int, ok bool) {
 	most := 0
 	for _, i := range t.choices(hash) {
-		free := ^t.buckets[i].tags.Load() & highBits
-		if n := bits.OnesCount64(free); n > most {
-			most, slot = n, i*ways+bits.TrailingZeros64(free)/8
+		if first, n := t.vacancyIn(i); n > most {
+			most, slot = n, first
 		}
 	}
 	return slot, most > 0
+}
+
+// vacancyIn returns the first of a bucket's free slots, and their number.
+func (t *table) vacancyIn(bucket int) (slot, n int) {
+	free := ^t.buckets[bucket].tags.Load() & highBits
+	return bucket*ways + bits.TrailingZeros64(free)/8, bits.OnesCount64(free)
 }
 
 // victim chooses whom a new flow replaces when both its buckets are full. An

@@ -25,6 +25,7 @@ type Setup struct {
 	Paths []Path
 	// Conntrack is the firewall's flows. State then adds those that have changed.
 	Conntrack []Conn
+	ConnTable ConnTable
 	// Routes are those that the config has asked for on the device.
 	Routes []Route
 	// Blocklists are the entries that each subfolder of the config gave, as it may no longer be mounted.
@@ -71,6 +72,8 @@ type State struct {
 	// Peers that are reached directly come first, since the others need them as relays.
 	Peers     []Peer
 	Conntrack []Conn
+	// Departed are the peers that have no tunnel, but may still have flows.
+	Departed []Departed
 	// Served are the names that a lighthouse answers for, first to expire in front. Resolved are the last answers for those in the config.
 	Served, Resolved []Name
 	// LearnsNames is for how much longer Served may lack hosts that are running.
@@ -128,6 +131,8 @@ type Fragmented struct {
 	Flow  packet.Flow
 	ID    uint32
 	Queue uint8
+	// Unsent says that the first has been dropped, or is Waiting.
+	Unsent bool
 }
 
 // Name is a DNS name. One that is served expires after Left, unless its host has a tunnel.
@@ -156,12 +161,36 @@ type Conn struct {
 	Key                [6]uint64
 	Outbound, Answered bool
 	Left               time.Duration
-	// Closed has a bit for each direction of a TCP connection that has ended: 1 inbound, 2 outbound. It may also have SureOpener.
+	// Closed has a bit for each direction of a TCP connection that has ended: 1 inbound, 2 outbound. It may also have the flags below.
 	Closed uint8
 }
 
-// SureOpener marks a Conn whose opener is no guess.
-const SureOpener = 8
+const (
+	// SureOpener marks a Conn whose opener is no guess.
+	SureOpener = 8
+	// SecondBucket marks one that lies in the second of its two buckets of the ConnTable.
+	SecondBucket = 16
+)
+
+// ConnTable is the shape of the firewall's hash table. In any other, the flows of a full one might not all fit.
+type ConnTable struct {
+	Seed [6]uint64
+	// Buckets has the size of each shard.
+	Buckets []int
+}
+
+// Departed is what the firewall knows of the certificate that last had an address.
+type Departed struct {
+	Addr netip.Addr
+	// Host is the last word of its flows' keys, and Version stands for the certificate.
+	Host, Version       uint64
+	Name, PublicKey, CA string
+	Groups              []string
+	Addrs               []netip.Addr
+	UnsafeNetworks      []netip.Prefix
+	// Left is how long its flows may last, or 0 for as long as any.
+	Left time.Duration
+}
 
 // Peer is one overlay host.
 type Peer struct {
@@ -233,6 +262,8 @@ type Order struct {
 	// Channels and HeldFrames are as Flows and Held, for relay frames.
 	Channels   []Flow
 	HeldFrames []Run
+	// Strayed is the last of a Nebula's fragments that was delivered with its flow unknown.
+	Strayed Stamp
 }
 
 // Streams is those that come from a peer. Floor is the highest that has been forgotten.
@@ -419,6 +450,35 @@ type Window struct {
 	// stands for each other class. They are numbered as by plane's replayClass, for the sockets that are handed over.
 	Classes []Seen
 	Unused  Seen
+
+	// Partial and Arriving are what the accepted datagrams have brought only in part.
+	Partial  *Partial
+	Arriving []Arriving
+}
+
+// Partial is the last packet or relay frame that a leg has carried in several datagrams.
+type Partial struct {
+	// State is plane's spanState. Head and Last are the counters of its first datagram, and of the latest.
+	State      uint8
+	Head, Last uint64
+	// These are for the slices of a TCP super-packet. Opening is the payload in its head, and Stride the length of a body.
+	Headers                  []byte
+	Segment, Opening, Stride int
+	// Pieces is what has come of anything else, and ECN the highest mark on that.
+	Pieces []byte
+	ECN    uint8
+	// Joined has the sequence number of the last piece of each packet that came whole.
+	Joined Seen
+}
+
+// Arriving is an inner datagram of which some fragments have come. Flow has ports once it has Begun, with its first.
+type Arriving struct {
+	Flow       packet.Flow
+	ID         uint32
+	Begun      bool
+	Generation uint64
+	// Next is the offset of the next fragment, while they come in order. So many bytes Came, of a Size that is 0 until it is known.
+	Next, Came, Size int
 }
 
 // Seen is the replay window of one class of a session's datagrams. Next and Missing are as in Window.
@@ -456,7 +516,7 @@ type Lane struct {
 	Legs     []Leg
 }
 
-// Pace is the bytes a second that a leg's streams have had acknowledged, or 0, and its round trip with no queue.
+// Pace is the bytes a second that a leg's streams may send, or 0, and its round trip with no queue.
 type Pace struct {
 	Rate float64
 	RTT  time.Duration

@@ -131,6 +131,7 @@ func (l *liveness) release(t *hostmap.Tunnel) {
 	p.retest.Stop()
 	p.requery.Stop()
 	p.symptom, p.sought = hostmap.Healthy, 0
+	t.SetSuspect(false)
 }
 
 func (l *liveness) schedule(t *hostmap.Tunnel, now mono.Time) {
@@ -333,6 +334,7 @@ func (l *liveness) verify(t *hostmap.Tunnel, why hostmap.Symptom, now mono.Time)
 		p.silent = 0
 	}
 	p.symptom, p.heard, p.tests, p.waited = why, heard, 0, 0
+	t.SetSuspect(true)
 	l.probe(t, now)
 }
 
@@ -454,6 +456,7 @@ func (l *liveness) answered(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
 	if p.symptom != hostmap.Healthy {
 		p.symptom, p.sought, p.resetReceived = hostmap.Healthy, 0, false
+		t.SetSuspect(false)
 		p.requery.Stop()
 		p.retest.Stop()
 		l.dialer.CancelRedial(t, now)

@@ -322,10 +322,15 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 }
 
 // isNewcomer reports whether a Laneway initiator is one of the few that are searched for however many wait. Those who cannot hear us
-// at all may keep one message 1 for longer than we keep its tunnel, so only its Time shows that they have had their turn.
+// at all may keep one message 1 for longer than we keep its tunnel, so its Time shows that they have had their turn.
+// If they make a new one, an earlier tunnel that is still unconfirmed shows it.
 func (r *responder) isNewcomer(a *answer, now mono.Time) bool {
 	age := max(now.Sub(a.asked), r.Self.Wall().Sub(time.Unix(0, int64(a.tunnel.PeerTime))))
-	a.newcomer = a.offered && a.copies > 0 && age < newcomerTime && (a.newcomer || hostmap.Allow(r.newcomers, now))
+	inVain := func(t *hostmap.Tunnel) bool {
+		return t.Stage() == hostmap.Unconfirmed && now.Sub(t.Asked) >= newcomerTime
+	}
+	a.newcomer = a.offered && a.copies > 0 && age < newcomerTime &&
+		(a.newcomer || !slices.ContainsFunc(a.tunnel.Peer.Tunnels(), inVain) && hostmap.Allow(r.newcomers, now))
 	return a.newcomer
 }
 

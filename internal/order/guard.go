@@ -29,7 +29,8 @@ type Stamp struct {
 	Counter uint64
 }
 
-func (s Stamp) before(t Stamp) bool {
+// Before reports whether s is the earlier.
+func (s Stamp) Before(t Stamp) bool {
 	return s.Rank < t.Rank || s.Rank == t.Rank && s.Counter < t.Counter
 }
 
@@ -125,7 +126,7 @@ func (g *Guard) Offer(s *Sender, id *packet.Flow, r *Run, to Sink, now mono.Time
 	f := g.lock(flowKey{s, *id})
 	defer f.mu.Unlock()
 	f.seen = now
-	if gen := r.First.generation(); f.open.before(gen) {
+	if gen := r.First.generation(); f.open.Before(gen) {
 		if r.Wait > 0 {
 			g.hold(f, r, to, now)
 			return true
@@ -146,7 +147,7 @@ func (g *Guard) Offer(s *Sender, id *packet.Flow, r *Run, to Sink, now mono.Time
 // pass acts on a run whose generation is open.
 func (g *Guard) pass(f *flow, r *Run, to Sink, now mono.Time) bool {
 	if r.Opens != 0 {
-		if next := (Stamp{r.First.Rank, r.Opens << wire.SequenceBits}); f.open.before(next) {
+		if next := (Stamp{r.First.Rank, r.Opens << wire.SequenceBits}); f.open.Before(next) {
 			f.open = next
 		}
 		return true
@@ -154,7 +155,7 @@ func (g *Guard) pass(f *flow, r *Run, to Sink, now mono.Time) bool {
 	if f.sender.ended.Load() {
 		return false
 	}
-	if !f.last.before(r.First) {
+	if !f.last.Before(r.First) {
 		// The floor's sequence number may be another leg's. Within one
 		// generation a flow keeps to one leg, so that leg's own order is enough.
 		if !f.fresh || r.Late || r.First.generation() != f.last.generation() {
@@ -236,7 +237,7 @@ func (sh *shard) forget(key flowKey, f *flow, since mono.Time) bool {
 		return false
 	}
 	key.sender.mu.Lock()
-	if key.sender.floor.before(f.last) {
+	if key.sender.floor.Before(f.last) {
 		key.sender.floor = f.last
 	}
 	key.sender.mu.Unlock()

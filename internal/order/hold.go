@@ -36,7 +36,7 @@ func (g *Guard) hold(f *flow, r *Run, to Sink, now mono.Time) {
 	h := heldRun{*r, now, now.Add(r.Wait)}
 	h.Parts = [][]byte{bytes.Join(r.Parts, nil)}
 	i := len(f.held)
-	for i > 0 && r.First.before(f.held[i-1].First) {
+	for i > 0 && r.First.Before(f.held[i-1].First) {
 		i--
 	}
 	f.held = slices.Insert(f.held, i, h)
@@ -57,7 +57,7 @@ func (h *heldRun) cost() int64 { return int64(len(h.Parts[0]) + heldOverhead) }
 func (g *Guard) release(f *flow, to Sink, limit Stamp, now mono.Time) {
 	for len(f.held) > 0 {
 		h := &f.held[0]
-		if f.open.before(h.First.generation()) || !h.First.before(limit) {
+		if f.open.Before(h.First.generation()) || !h.First.Before(limit) {
 			return
 		}
 		if !g.pass(f, &h.Run, to, now) {
@@ -78,7 +78,7 @@ func (g *Guard) handOver(f *flow, now mono.Time) bool {
 		return false
 	}
 	h := &f.held[0]
-	if f.open.before(h.First.generation()) || now.Sub(h.since) < handOverTime {
+	if f.open.Before(h.First.generation()) || now.Sub(h.since) < handOverTime {
 		return false
 	}
 	h.until = min(h.until, now.Add(handOverTime))
@@ -95,7 +95,7 @@ func (f *flow) renewWait(now mono.Time) {
 
 // openFirst stops waiting for the marker of the first held run.
 func (f *flow) openFirst() {
-	if gen := f.held[0].First.generation(); f.open.before(gen) {
+	if gen := f.held[0].First.generation(); f.open.Before(gen) {
 		f.open = gen
 	}
 }
@@ -103,7 +103,7 @@ func (f *flow) openFirst() {
 // due returns when f stops waiting. A backlog that handOver has left waits for no marker.
 func (f *flow) due(unread Unread, now mono.Time) mono.Time {
 	h := &f.held[0]
-	if !f.open.before(h.First.generation()) {
+	if !f.open.Before(h.First.generation()) {
 		return h.until
 	}
 	return unread.Extend(h.until, now)

@@ -2,11 +2,13 @@ package plane_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/offload/offloadtest"
+	"laneway/internal/packet"
 	"laneway/internal/packet/packettest"
 	"laneway/internal/plane"
 )
@@ -66,6 +68,43 @@ func TestAFullCapDropsWholeDatagrams(t *testing.T) {
 	if expectUnmixed(t, got, len(got)/3*3); len(got) == 0 || len(got) == 3*datagrams {
 		t.Errorf("%d fragments arrived, want some but not all", len(got))
 	}
+}
+
+// expectFragmentsInOrder is for one flow's, whose IDs rise. Any may be missing.
+func expectFragmentsInOrder(t *testing.T, got [][]byte) {
+	t.Helper()
+	var last []int
+	for _, b := range got {
+		var info packet.Info
+		offset, _ := packet.IPv4Fragment(b)
+		if err := packet.Parse(b, &info); err != nil {
+			t.Fatal(err)
+		}
+		place := []int{int(info.FragID), offset}
+		if slices.Compare(place, last) <= 0 {
+			t.Fatalf("the fragment with ID and offset %v came after %v", place, last)
+		}
+		last = place
+	}
+	if last == nil {
+		t.Error("no fragment was delivered")
+	}
+}
+
+func TestNoFragmentOutlivesAFirstThatACapHasDropped(t *testing.T) {
+	w, p := newPair(t, true)
+	caps := capOn(p.b)
+	caps[0].Rate = 2e6 // so that a datagram takes three turns
+	p.a.SetCaps(caps)
+	s := newStream(p.a, p.b)
+	for id := range uint32(100) {
+		p.a.read(datagramsOf(s, 1+id, 1)...)
+		for range 5 {
+			w.pass(10 * ms)
+			w.flow()
+		}
+	}
+	expectFragmentsInOrder(t, p.b.packets())
 }
 
 func TestCappedRelayKeepsOrderWhenTheOnwardHopIsRenewed(t *testing.T) {

@@ -21,8 +21,9 @@ type Counters struct {
 	BytesOut, BytesIn    uint64
 	// Came counts the peer's datagrams of every type, and Lost the gaps in their counters. LongCame rises when long ones come.
 	Came, Lost, LongCame uint32
-	// FullCame rises when they are about as long as any of late.
-	FullCame uint32
+	// FullCame rises when they are about as long as any of late, which had LongestCame bytes.
+	FullCame    uint32
+	LongestCame int
 	// LongSent rises when long datagrams leave, and Longest is the longest of late.
 	LongSent uint32
 	Longest  int
@@ -35,19 +36,21 @@ const (
 	fullMemory = 30 * time.Second
 )
 
-// longCame follows the long datagrams of Nebula's session, whose receiver's lock guards longest and at.
+// longCame follows the long datagrams of Nebula's session, whose receiver's lock is held for note.
 type longCame struct {
-	count, full atomic.Uint32
-	longest     uint32
-	at          mono.Time
+	count, full, longest atomic.Uint32
+	at                   mono.Time
 }
 
 func (l *longCame) note(size uint32, now mono.Time) {
 	if now.Sub(l.at) > fullMemory {
-		l.longest = 0
+		l.longest.Store(0)
 	}
-	if size+fullSlack >= l.longest {
-		l.longest, l.at = max(l.longest, size), now
+	if size > l.longest.Load() {
+		l.longest.Store(size)
+	}
+	if size+fullSlack >= l.longest.Load() {
+		l.at = now
 		l.full.Add(1)
 	}
 	l.count.Add(1)
@@ -87,7 +90,7 @@ func (t *Tunnel) Counters() Counters {
 	traffic, pc := t.base.Traffic(), &t.peer.pacer
 	s := Counters{
 		Datagrams: traffic.TxPackets + traffic.RxPackets, DataSpoke: t.last.dataSpoke.get(), DataHeard: t.last.dataHeard.get(), LongCame: t.nebula.long.count.Load(),
-		BytesOut: traffic.TxBytes, BytesIn: traffic.RxBytes, FullCame: t.nebula.long.full.Load(),
+		BytesOut: traffic.TxBytes, BytesIn: traffic.RxBytes, FullCame: t.nebula.long.full.Load(), LongestCame: int(t.nebula.long.longest.Load()),
 	}
 	s.Came, s.Lost = t.Gaps()
 	pc.mu.Lock()

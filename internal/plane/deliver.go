@@ -52,6 +52,8 @@ type run struct {
 	subtype wire.Subtype
 	ecn     uint8
 	packets int
+	// mayTrail is mayTrailItsFlow for its first datagram.
+	mayTrail bool
 }
 
 // continues reports whether d is stamped like the run's packets.
@@ -201,6 +203,7 @@ func (in *Inbound) startRun(r *run, d *datagram, flow *packet.Flow, now mono.Tim
 	}
 	stamp := order.Stamp{Rank: rank, Counter: d.Counter}
 	r.Run = order.Run{First: stamp, Last: stamp, Late: in.late, Wait: d.Subtype.Wait().Duration()}
+	r.mayTrail = in.mayTrailItsFlow(d)
 	r.lane, r.flow, r.subtype, r.packets = d.rx.lane, *flow, d.Subtype, 0
 	r.added(d)
 	in.latest = r
@@ -222,8 +225,9 @@ func (in *Inbound) write(r *run, now mono.Time) {
 	}
 	t := r.lane.tunnel
 	in.written, in.unwritten = false, false
-	switch passed := in.plane.guard.Offer(&t.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now); {
-	case !passed:
+	overtaken := !t.Laneway() && t.peer.ranking.passedByStray(r)
+	switch {
+	case overtaken || !in.plane.guard.Offer(&t.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now):
 		in.refused = true
 		in.dropLate(t, r.packets, now)
 	case in.unwritten:

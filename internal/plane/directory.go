@@ -37,7 +37,7 @@ type directory struct {
 	primaries map[netip.Addr]*Tunnel
 	gates     map[netip.Addr]*gate
 	gateBytes int
-	// watched is the gates that Expire looks at: all but those that wait for SetPrimary.
+	// watched is the gates that Expire looks at: all but those that wait only for SetPrimary.
 	watched turn.Waitlist[*gate]
 }
 
@@ -123,8 +123,15 @@ func (p *Plane) SetPrimary(t *Tunnel, now mono.Time) {
 	if t.initiator && t.Laneway() && t.base.tx.Load().next.Load() == 0 {
 		p.declareEpoch(t, now)
 	}
-	if p.peers.promote(t) {
-		p.cfg.Alarm(now)
+	promote := func() {
+		if p.peers.promote(t) {
+			p.cfg.Alarm(now)
+		}
+	}
+	if old := t.peer.primary.Load(); old != nil && old != t && !old.Laneway() {
+		old.handOn(promote)
+	} else {
+		promote()
 	}
 }
 

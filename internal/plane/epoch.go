@@ -53,6 +53,8 @@ type ranking struct {
 	raised mono.Time
 	serial uint64 // of the tunnel that raised top
 	via    Path   // of the latest data on a Nebula's top tunnel
+	// strayed is the stamp of a Nebula's last order.Stray.
+	strayed order.Stamp
 
 	// These order a Nebula's tunnels (nebula_order.go). latest is when the top one's last data
 	// arrived, and contested is a copy of unranked.until for threads that take no lock.

@@ -26,7 +26,9 @@ type datagramID struct {
 // fragmented is what is known of a datagram.
 type fragmented struct {
 	srcPort, dstPort uint16
-	// A receiver also keeps these.
+	// unsent says that a sender has read the first fragment, which is still waiting or has been dropped.
+	unsent bool
+	// A receiver keeps these.
 	begun      bool
 	next       int // the offset of the next fragment, while they come in order
 	generation uint64
@@ -61,12 +63,25 @@ func (t *fragments) put(id datagramID, d fragmented) {
 func (t *fragments) flowOf(info *packet.Info) packet.Flow {
 	flow := info.Flow
 	if info.FirstFragment {
-		t.put(idOf(info), fragmented{srcPort: flow.SrcPort, dstPort: flow.DstPort})
+		t.put(idOf(info), fragmented{srcPort: flow.SrcPort, dstPort: flow.DstPort, unsent: true})
 	} else if info.LaterFragment {
 		d := t.get(idOf(info))
 		flow.SrcPort, flow.DstPort = d.srcPort, d.dstPort
 	}
 	return flow
+}
+
+// noteSent follows flowOf, for a packet that has its place in the order.
+func (t *fragments) noteSent(info *packet.Info) {
+	if info.FirstFragment {
+		t.put(idOf(info), fragmented{srcPort: info.SrcPort, dstPort: info.DstPort})
+	}
+}
+
+// outlivesFirst takes a packet whose turn has come. It reports whether that is a fragment whose first this host has dropped.
+// It is then of no use, and nothing would tell the receiver which flow's order it has to keep.
+func (t *fragments) outlivesFirst(info *packet.Info) bool {
+	return info.LaterFragment && t.get(idOf(info)).unsent
 }
 
 // arrived is flowOf for the packet b that came in a datagram with the header h, and also returns its place among its fragments.
@@ -125,6 +140,21 @@ func hasPorts(info *packet.Info) bool { return info.Proto == packet.UDP || info.
 func (d *datagram) lostItsFirst() bool {
 	sequence := &d.rx.sequence
 	return d.Type == wire.TypeLaneData && d.Counter>>wire.SequenceBits != 0 && sequence.Lost() > 0 && d.seq() < sequence.Unbroken()+fragmentSpread
+}
+
+// passedByStray takes a Nebula's run that is about to be written. It reports whether a fragment that was sent after it has been
+// delivered with its flow unknown, and so may have been of the same. A Nebula's stamps, unlike a Laneway's, compare across flows.
+func (r *ranking) passedByStray(run *run) bool {
+	if run.Place != order.Stray && !run.mayTrail {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	passed := run.First.Before(r.strayed)
+	if !passed && run.Place == order.Stray {
+		r.strayed = run.First
+	}
+	return passed && run.mayTrail
 }
 
 // mayTrailItsFlow reports whether later packets of d's flow, whichever that is, may have been delivered.

@@ -205,6 +205,37 @@ func TestANebulasLateFragmentIsDroppedThoughItsFirstIsUnknown(t *testing.T) {
 	}
 }
 
+func TestNothingFollowsANebulasFragmentThatHasPassedIt(t *testing.T) {
+	for name, replaced := range map[string]bool{"by another path": false, "on a new tunnel": true} {
+		w, p := newPair(t, false)
+		s := newStream(p.a, p.b)
+		s.five()
+		stragglers := s.fiveDelayed()
+		if replaced {
+			w.connect(p.a, p.b, false, 0)
+			newStream(p.a, p.b).five()
+		}
+		for _, b := range packettest.Fragments(s.packet(2000), 1, 1200) {
+			p.a.read(offloadtest.Plain(b))
+		}
+		w.pass(20 * ms)
+		sent := w.take()
+		p.b.packets()
+		w.arrive(sent[1])
+		w.pass(20 * ms)
+		port := 1
+		if replaced {
+			port = 0
+		}
+		w.arriveBy(port, stragglers...)
+		w.arriveBy(1, sent[0])
+		w.pass(2 * time.Second)
+		if n := len(p.b.packets()); n != 1 {
+			t.Errorf("%s, %d packets were delivered, want only the fragment", name, n)
+		}
+	}
+}
+
 func TestAFragmentThatAnotherOfNebulasThreadsPassesIsDelivered(t *testing.T) {
 	w, p := newPair(t, false)
 	passed := strayFragment(newStream(p.a, p.b))

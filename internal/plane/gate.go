@@ -58,6 +58,8 @@ type gate struct {
 	// asked is when EventWanted was first raised, and again when it may be repeated.
 	asked, again mono.Time
 	hedged       bool
+	// rerouted is when its packets were last offered to other gateways.
+	rerouted mono.Time
 
 	release gateRelease
 	listed  bool // in directory.watched
@@ -134,7 +136,7 @@ func (p *Plane) await(addr netip.Addr, q *Ingress, b gated, now mono.Time) *Tunn
 		d.gates[addr] = g
 	}
 	p.ask(g, state, unvalidated, now)
-	if state != gateNoTunnel && d.watched.Add(g, &g.listed) {
+	if (state != gateNoTunnel || p.rerouteDue(g) != mono.Never) && d.watched.Add(g, &g.listed) {
 		p.cfg.Alarm(now)
 	}
 	room := maxGateBytes
@@ -237,8 +239,8 @@ func (p *Plane) Abandon(addr netip.Addr, began, now mono.Time) {
 	}
 }
 
-// takeFlow removes one flow's packets from a gateway's gate, for another gateway to carry.
-func (d *directory) takeFlow(addr netip.Addr, q *Ingress, key packet.Flow) (taken []gated) {
+// takeFlows removes some flows' packets from a gateway's gate, for another gateway to carry. It calls wanted with d locked.
+func (d *directory) takeFlows(addr netip.Addr, q *Ingress, wanted func(packet.Flow) bool) (taken []gated) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	g := d.gates[addr]
@@ -249,7 +251,7 @@ func (d *directory) takeFlow(addr netip.Addr, q *Ingress, key packet.Flow) (take
 	var rest []gated
 	for _, b := range g.lines[line].packets {
 		var s offload.Super
-		if s.Parse(b.raw) == nil && q.fragments.flowOf(&s.Info) == key {
+		if s.Parse(b.raw) == nil && wanted(q.fragments.flowOf(&s.Info)) {
 			taken = append(taken, b)
 		} else {
 			rest = append(rest, b)

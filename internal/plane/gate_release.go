@@ -50,6 +50,7 @@ func (o *Outbound) releaseGates(now mono.Time) mono.Time {
 	p := o.plane
 	return p.peers.watched.Expire(func(g *gate) mono.Time {
 		for {
+			o.reroute(g, now)
 			q, due := p.review(g, now)
 			if q == nil {
 				return due
@@ -64,17 +65,20 @@ func (p *Plane) review(g *gate, now mono.Time) (*Ingress, mono.Time) {
 	d := &p.peers
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	state, unvalidated := d.state(g.addr, now)
 	if g.packets == 0 {
-		d.removeGate(g)
+		if state != gateNoTunnel || g.asked == 0 { // or it still tells for how long its gateway has been awaited
+			d.removeGate(g)
+		}
 		g.listed = false
 		return nil, mono.Never
 	}
-	state, unvalidated := d.state(g.addr, now)
 	p.ask(g, state, unvalidated, now)
 	switch {
 	case state == gateNoTunnel && g.asked != 0: // SetPrimary lists it again
-		g.release, g.listed = gateRelease{}, false
-		return nil, mono.Never
+		due := p.rerouteDue(g)
+		g.release, g.listed = gateRelease{}, due != mono.Never
+		return nil, due
 	case state != gateOpen || d.primaries[g.addr].peer.pacer.isDraining(): // a drain would keep them sealed, and lose them if it failed
 		g.release = gateRelease{}
 		return nil, now.Add(gateCheck)
@@ -90,9 +94,13 @@ func (p *Plane) review(g *gate, now mono.Time) (*Ingress, mono.Time) {
 func (o *Outbound) releaseLine(g *gate, q *Ingress, now mono.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	taken := o.plane.peers.takeDue(g, q)
+	o.sendTaken(o.plane.peers.takeDue(g, q), func(b gated) { o.admitGated(q, b, now) }, now)
+}
+
+// sendTaken sends, in batches, what admit makes of packets from a gate.
+func (o *Outbound) sendTaken(taken []gated, admit func(gated), now mono.Time) {
 	for i, b := range taken {
-		o.admitGated(q, b, now)
+		admit(b)
 		o.packets, o.used = o.packets+1, o.used+len(b.raw)
 		if o.Full() || i == len(taken)-1 {
 			o.Stamp()

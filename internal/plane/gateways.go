@@ -2,6 +2,7 @@ package plane
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"laneway/internal/firewall"
@@ -61,8 +62,7 @@ func (p *Plane) lastPeer(addr netip.Addr) (peer *firewall.Peer, up bool) {
 	return p.cfg.Firewall.Departed(addr), false
 }
 
-// restartPatience is how long a connection waits for a gateway that has lost its tunnel. It moves with its next packet after that.
-// TCP's retries double their gaps, so that comes within twice as long and one timeout, which is under 3 s.
+// restartPatience is how long a connection waits for a gateway that has lost its tunnel.
 const restartPatience = 1200 * time.Millisecond
 
 // overdue reports whether a gateway has been awaited for all of restartPatience.
@@ -71,4 +71,39 @@ func (d *directory) overdue(addr netip.Addr, now mono.Time) bool {
 	defer d.mu.RUnlock()
 	g := d.gates[addr]
 	return g != nil && g.asked != 0 && now.Sub(g.asked) >= restartPatience
+}
+
+// rerouteDue returns when g's restartPatience ends, unless reroute has seen to that. The caller holds the directory's lock.
+func (p *Plane) rerouteDue(g *gate) mono.Time {
+	due := g.asked.Add(restartPatience)
+	if g.asked == 0 || due <= g.rerouted || !p.routes.Load().SharesRoute(g.addr) {
+		return mono.Never
+	}
+	return due
+}
+
+// reroute then routes g's packets anew, as their flows may have nothing more to send until those have arrived.
+func (o *Outbound) reroute(g *gate, now mono.Time) {
+	p := o.plane
+	hasStandIn := func(f packet.Flow) bool {
+		via, others, _ := p.routes.Load().Lookup(&f)
+		return slices.ContainsFunc(append([]netip.Addr{via}, others...), func(a netip.Addr) bool { return p.peers.primaries[a] != nil })
+	}
+	for _, q := range p.queuesToReroute(g, now) {
+		q.mu.Lock()
+		o.sendTaken(p.peers.takeFlows(g.addr, q, hasStandIn), func(b gated) { o.admit(q, b.raw, now) }, now)
+		q.mu.Unlock()
+	}
+}
+
+func (p *Plane) queuesToReroute(g *gate, now mono.Time) (queues []*Ingress) {
+	p.peers.mu.Lock()
+	defer p.peers.mu.Unlock()
+	if p.rerouteDue(g) <= now {
+		g.rerouted = now
+		for _, line := range g.lines {
+			queues = append(queues, line.queue)
+		}
+	}
+	return queues
 }

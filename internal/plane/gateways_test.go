@@ -1,12 +1,10 @@
 package plane_test
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet"
 	"laneway/internal/packet/packettest"
@@ -188,11 +186,12 @@ func TestWhatWaitsForAStoppedGatewayLeavesWhenTheWaitEnds(t *testing.T) {
 	s, _ := connectAndLoseGateway(t)
 	w := s.from.w
 	s.sendSegment(packet.ACK)
-	var symptom error
-	if w.pass(1500 * ms); len(w.take()) == 0 {
-		symptom = errors.New("the segment waits for TCP's next retry")
+	if w.pass(1100 * ms); len(w.take()) > 0 {
+		t.Error("the segment did not wait for its gateway")
 	}
-	knownbug.Always(t, "late-gateway-takes-its-flows-back", symptom)
+	if w.pass(400 * ms); len(w.take()) == 0 {
+		t.Error("the segment waits for TCP's next retry")
+	}
 }
 
 func connectAndLoseGateway(t *testing.T) (*stream, *host) {

@@ -35,6 +35,7 @@ type Ingress struct {
 	last       *flow
 	fragments  fragments
 	unfinished unfinished
+	stranded   stranded
 	adopting   int // see adoptReads
 	supers     superPackets
 	overflows  *bound.Counts
@@ -126,6 +127,7 @@ func (q *Ingress) sweep(now mono.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.last = nil
+	q.stranded.sweep(now)
 	maps.DeleteFunc(q.flows, func(_ packet.Flow, f *flow) bool {
 		return !f.waits() && (now.Sub(f.seen) > ingressFlowIdle || f.tunnel == nil || f.tunnel.removed.Load())
 	})

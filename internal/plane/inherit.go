@@ -58,7 +58,9 @@ func (p *Plane) Save(now mono.Time) *Saver {
 	p.Flush(now)
 	sv := &Saver{order: p.guard.Save(), frameOrder: p.frameGuard.Save(), sent: map[*sender][]handover.SentFlow{}, peers: &p.peers, now: now}
 	for queue, q := range p.allIngresses() {
-		sv.Fragmented = q.fragments.save(sv.Fragmented, uint8(queue))
+		for id, d := range q.fragments.all {
+			sv.Fragmented = append(sv.Fragmented, handover.Fragmented{Flow: id.flow, ID: id.id, Queue: uint8(queue), Unsent: d.unsent})
+		}
 		sv.saveFlows(p.timers.out, q, uint8(queue), now)
 	}
 	for _, q := range p.allChannels() { // last, as the others' markers may take them
@@ -83,14 +85,21 @@ func (sv *Saver) saveFlows(o *Outbound, q *Ingress, queue uint8, now mono.Time) 
 	}
 }
 
-func (t *fragments) save(saved []handover.Fragmented, queue uint8) []handover.Fragmented {
+// all yields the older datagrams first, each with its ports.
+func (t *fragments) all(yield func(datagramID, fragmented) bool) {
 	for _, datagrams := range []map[datagramID]fragmented{t.older, t.newer} {
 		for id, d := range datagrams {
 			id.flow.SrcPort, id.flow.DstPort = d.srcPort, d.dstPort
-			saved = append(saved, handover.Fragmented{Flow: id.flow, ID: id.id, Queue: queue})
+			if !yield(id, d) {
+				return
+			}
 		}
 	}
-	return saved
+}
+
+func (t *fragments) inherit(flow packet.Flow, id uint32, d fragmented) {
+	d.srcPort, d.dstPort = flow.SrcPort, flow.DstPort
+	t.put(idOf(&packet.Info{Flow: flow, FragID: id}), d)
 }
 
 // endStreams ends those of q's flows, oldest first, so that a simulation can be repeated.
@@ -202,7 +211,7 @@ func (sv *Saver) Order(t *Tunnel) handover.Order {
 	r := &t.peer.ranking
 	o := *cmp.Or(sv.order[&r.Sender], &handover.Order{})
 	o.Rank, o.Epoch, o.Serial, o.Since, o.Floor = r.top.Load(), r.epoch, r.serial, sv.now.Sub(r.raised), r.Floor()
-	o.Streams = t.peer.streams.from.Save()
+	o.Streams, o.Strayed = t.peer.streams.from.Save(), handover.Stamp(r.strayed)
 	if frames := sv.frameOrder[&r.Sender]; frames != nil {
 		o.Channels, o.HeldFrames = frames.Flows, frames.Held
 	}
@@ -233,8 +242,47 @@ func saveCounters(tx *sender, rx *receiver) handover.Counters {
 
 func (r *receiver) save() handover.Window {
 	saved := r.window.Save()
-	saved.Accepted = r.accepted
+	saved.Accepted, saved.Partial = r.accepted, r.spanning.save()
+	for id, d := range r.fragments.all {
+		saved.Arriving = append(saved.Arriving, handover.Arriving{
+			Flow: id.flow, ID: id.id, Begun: d.begun, Generation: d.generation, Next: d.next, Came: d.came, Size: d.size,
+		})
+	}
 	return saved
+}
+
+func (s *spanning) save() *handover.Partial {
+	if s == nil {
+		return nil
+	}
+	saved := &handover.Partial{State: uint8(s.state), Head: s.head, Last: s.last}
+	switch s.state {
+	case spanNone, spanRefused:
+	case spanSlices:
+		saved.Headers, saved.Segment, saved.Opening, saved.Stride = s.whole.Header(), s.whole.Segment(), s.opening, s.stride
+	case spanPieces, spanRepeat, spanFrame:
+		saved.Pieces, saved.ECN = s.pieces, s.ecn
+	}
+	if s.joined != nil {
+		saved.Joined.Next, saved.Joined.Missing = s.joined.Save()
+	}
+	return saved
+}
+
+func (s *spanning) inherit(saved *handover.Partial) {
+	*s = spanning{
+		state: spanState(saved.State), head: saved.Head, last: saved.Last,
+		stride: saved.Stride, opening: saved.Opening, pieces: saved.Pieces, ecn: saved.ECN,
+	}
+	if s.state == spanSlices {
+		if _, err := s.whole.Reset(saved.Headers, saved.Segment); err != nil || saved.Segment <= 0 {
+			s.state = spanNone
+		}
+	}
+	if saved.Joined.Next > 0 {
+		s.joined = new(order.Window)
+		s.joined.Inherit(saved.Joined.Next, saved.Joined.Missing)
+	}
 }
 
 func (sv *Saver) lane(l *Lane) handover.Lane {
@@ -267,7 +315,7 @@ func (p *Plane) Inherit(saved *handover.State) {
 		p.epochs.current = inheritEpoch(saved.Epoch)
 	}
 	for _, d := range saved.Fragmented {
-		p.Ingress(int(d.Queue)).fragments.flowOf(&packet.Info{Flow: d.Flow, FragID: d.ID, FirstFragment: true})
+		p.Ingress(int(d.Queue)).fragments.inherit(d.Flow, d.ID, fragmented{unsent: d.Unsent})
 	}
 }
 
@@ -446,13 +494,19 @@ func (r *receiver) inherit(saved handover.Window, now mono.Time) {
 	r.sequence.Start(saved.Next, 0, now)
 	r.accepted = saved.Accepted
 	r.progress.Store(saved.Next<<32 | uint64(saved.Accepted))
+	if saved.Partial != nil {
+		r.span().inherit(saved.Partial)
+	}
+	for _, d := range saved.Arriving {
+		r.fragments.inherit(d.Flow, d.ID, fragmented{begun: d.Begun, generation: d.Generation, next: d.Next, came: d.Came, size: d.Size})
+	}
 }
 
 // InheritOrder follows InheritTunnel, once for each peer.
 func (t *Tunnel) InheritOrder(saved *handover.Order, now mono.Time) {
 	r := &t.peer.ranking
 	r.top.Store(saved.Rank)
-	r.epoch, r.serial, r.raised = saved.Epoch, saved.Serial, now.Add(-saved.Since)
+	r.epoch, r.serial, r.raised, r.strayed = saved.Epoch, saved.Serial, now.Add(-saved.Since), order.Stamp(saved.Strayed)
 	t.plane.added = max(t.plane.added, saved.Serial) // that tunnel may have ended
 	t.peer.streams.from.Inherit(&saved.Streams, now)
 	t.plane.guard.Inherit(&r.Sender, saved, (*device)(t.plane.timers.in), now)

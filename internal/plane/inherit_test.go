@@ -77,6 +77,49 @@ func TestDatagramThatAnUpgradeDividesKeepsToItsFlowsLane(t *testing.T) {
 	expectUnmixed(t, p.b.packets(), len(reads))
 }
 
+// upgradeReceiverAfter does so once n of the datagrams on the wire have arrived, and returns the rest.
+func (p *pair) upgradeReceiverAfter(n int) []datagram {
+	p.w.arrive(p.w.wire[:n]...)
+	(&transfer{pair: p}).upgradeReceiver()
+	p.w.readdress()
+	return p.w.take()[n:]
+}
+
+func TestAPacketThatHasComeInPartOutlivesItsReceiversUpgrade(t *testing.T) {
+	t.Run("in pieces", func(t *testing.T) {
+		w, p := newPair(t, true)
+		p.ab.SetMTU(700)
+		s := newStream(p.a, p.b)
+		s.send(1)
+		w.arrive(p.upgradeReceiverAfter(1)...)
+		s.to = p.b
+		s.expectLost(0)
+	})
+	t.Run("in slices", func(t *testing.T) {
+		w, p := newPair(t, true)
+		tr := &transfer{pair: p, src: portOf(p.a.v4, 1), dst: portOf(p.b.v4, openPort)}
+		tr.send(30000, true)
+		w.arrive(w.wire[:3]...)
+		w.wire = w.wire[3:]
+		tr.missing() // which takes what the old process has delivered
+		w.arrive(p.upgradeReceiverAfter(0)...)
+		tr.expectMissing(0)
+	})
+}
+
+// Its first fragment waits for the marker on the old lane, and so must the rest.
+func TestFragmentsKeepTheirFlowThroughTheirReceiversUpgrade(t *testing.T) {
+	w, p, l, s := onLane(t)
+	p.b.packets()
+	p.a.read(datagramsOf(s, 1, 1)...)
+	l.Steer(p.b.via(5), drain)
+	p.a.read(datagramsOf(s, 2, 1)...)
+	w.wire = slices.Concat(w.take(5), w.take())
+	w.arrive(p.upgradeReceiverAfter(3)...)
+	w.settle()
+	expectUnmixed(t, p.b.packets(), 2*27)
+}
+
 func queuesByPort(_ *config.Firewall, cfg *plane.Config) {
 	cfg.QueueOf = func(f *packet.Flow) int { return 1 - int(min(f.DstPort, 1)) }
 }

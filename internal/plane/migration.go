@@ -44,6 +44,9 @@ type migration struct {
 	holding, forced bool
 	wait            time.Duration
 	held            []*sendBatch
+	// They also wait for the batches of the last tunnel's sender, left, that are numbered below leftEnd. A thread may be off its core for any time.
+	left    *sender
+	leftEnd uint64
 
 	// While draining, only Drained or a forced move ends the hold. The tests are sealed ahead of all
 	// that is held, so that none can push it out of the peer's window. tested is when the first left, and cut
@@ -91,6 +94,29 @@ func (h *migration) begin(tunnel uint64, to Path, wait time.Duration, forced boo
 	}
 	h.tunnel, h.path, h.holding, h.forced, h.wait = tunnel, to, true, forced, wait
 	h.cut = h.cut && h.draining
+	if forced {
+		h.left = nil
+	}
+}
+
+// awaitBatches has the next move's hold last until s has passed on those below end.
+func (pc *pacer) awaitBatches(s *sender, end uint64) {
+	pc.mu.Lock()
+	defer pc.mu.Unlock()
+	pc.migration.left, pc.migration.leftEnd = s, end
+}
+
+// handOn calls replace, which gives a Nebula peer's data to another tunnel than t. What threads have begun on t still goes first.
+func (t *Tunnel) handOn(replace func()) {
+	s, pc := t.nebula.tx, &t.peer.pacer
+	pc.awaitBatches(s, s.limit)
+	replace()
+	t.plane.awaitStamps()
+	end := s.next.Load()
+	if end >= s.limit { // so some numbers have no batch
+		end = 0
+	}
+	pc.awaitBatches(s, end)
 }
 
 // keepTests takes the batch of a drain's tests, which divides the old way's datagrams from the new way's.

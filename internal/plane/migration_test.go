@@ -11,7 +11,7 @@ import (
 
 // One thread has read a packet and is slow to seal it, while another sends the flow's next on a new tunnel.
 func TestTwoTunnelsToANebulaPeerAreNotInterleaved(t *testing.T) {
-	for name, late := range map[string]bool{"the slow thread is waited for": false, "but not for long": true} {
+	for name, late := range map[string]bool{"the slow thread is waited for": false, "however long it takes": true} {
 		w, p := newPair(t, false)
 		s := newStream(p.a, p.b)
 		s.send(1)
@@ -24,7 +24,6 @@ func TestTwoTunnelsToANebulaPeerAreNotInterleaved(t *testing.T) {
 		want := []wire.Index{p.ab.RemoteIndex(), p.ab.RemoteIndex(), next.ab.RemoteIndex()}
 		if late {
 			w.pass(10 * ms)
-			want = want[1:]
 		}
 		slow.Flush(w.now)
 		w.pass(10 * ms)
@@ -112,6 +111,22 @@ func TestSlowThreadDoesNotUseAPathThatHasDrained(t *testing.T) {
 	if w.pass(6 * ms); len(w.wire) != 1 || w.wire[0].port != 1 {
 		t.Errorf("its datagram did not take the new path: %+v", w.wire)
 	}
+}
+
+func TestNewTunnelWaitsForWhatASlowThreadHasBegunOnTheOld(t *testing.T) {
+	w, p := newPair(t, false)
+	s := newStream(p.a, p.b)
+	s.five()
+	slow, q := p.a.NewOutbound(p.a), queue{offloadtest.Super(s.packet(100), 0)}
+	if _, _, err := slow.Take(p.a.ingress, &q, w.now); err != nil {
+		t.Fatal(err)
+	}
+	w.connect(p.a, p.b, false, 0)
+	s.five()
+	w.settle()
+	slow.Flush(w.now)
+	w.settle()
+	s.expectLost(0)
 }
 
 func TestForcedMoveDropsWhatADrainHolds(t *testing.T) {

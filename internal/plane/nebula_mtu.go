@@ -1,7 +1,6 @@
 package plane
 
 import (
-	"laneway/internal/offload"
 	"laneway/internal/packet"
 	"laneway/internal/wire"
 )
@@ -30,9 +29,7 @@ func (o *Outbound) tooLong(it *item, t *Tunnel) bool {
 	}
 	o.plane.drop(DropTooLong, it.Segments())
 	o.body = packet.AppendTooBig(o.body[:0], it.Data, &it.Info, t.nebulaMTU())
-	if len(o.body) > 0 && o.io.Deliver(offload.Plain(o.body)) != nil {
-		o.plane.drop(DropDevice, 1)
-	}
+	o.tellSender(o.body)
 	return true
 }
 

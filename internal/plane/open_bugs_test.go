@@ -51,18 +51,3 @@ func TestAPathsFirstReorderingLosesNothing(t *testing.T) {
 		s.expectLost(5)
 	}
 }
-
-func TestAPacketThatHasComeInPartOutlivesItsReceiversUpgrade(t *testing.T) {
-	w, p := newPair(t, true)
-	p.ab.SetMTU(700)
-	newStream(p.a, p.b).send(1)
-	w.arrive(w.wire[0])
-	(&transfer{pair: p}).upgradeReceiver()
-	w.readdress()
-	w.arrive(w.take()[1:]...)
-	var symptom error
-	if len(p.b.packets()) != 1 {
-		symptom = fmt.Errorf("it was lost, and %d datagrams count as lost_head", p.b.Stats().Drops[plane.DropLostHead])
-	}
-	knownbug.Always(t, "upgrade-loses-half-a-packet", symptom)
-}

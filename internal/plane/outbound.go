@@ -191,6 +191,13 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	if !o.allow(it, t, now) || o.tooLong(it, t) {
 		return
 	}
+	if q.fragments.outlivesFirst(&it.Info) {
+		o.dropOutliving()
+		return
+	}
+	if t.suspect.Load() {
+		o.undoBackOff(q, it, now)
+	}
 	if !pinned {
 		if t != f.tunnel && f.awaitsLanes(t, now) {
 			t, version = f.tunnel, f.version
@@ -225,8 +232,18 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		t.placer.End(&f.place, now)
 	}
 	o.forward(it, f, now)
+	q.fragments.noteSent(&it.Info)
 	if isOrphan(&it.Info, &key) {
 		it.generation = 0
+	}
+}
+
+// dropOutliving counts a fragment that outlives its first.
+func (o *Outbound) dropOutliving() {
+	if o.releasing != nil {
+		o.plane.dropCapped(1)
+	} else {
+		o.plane.drop(DropLostHead, 1)
 	}
 }
 
@@ -236,6 +253,7 @@ func (o *Outbound) route(q *Ingress, f *flow, it *item, key *packet.Flow, raw []
 	t := o.findTunnel(q, it, key, raw, now)
 	if t == nil && tcp {
 		f.postIdle = postIdlePackets // it may wait and leave a tail, which the next packet must replace
+		o.undoBackOff(q, it, now)
 	}
 	return t
 }
@@ -284,7 +302,8 @@ func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte
 	if o.pastGate() {
 		return t
 	}
-	if earlier := p.peers.takeFlow(via, q, *key); earlier != nil { // they go first, by the stand-in too
+	earlier := p.peers.takeFlows(via, q, func(f packet.Flow) bool { return f == *key })
+	if earlier != nil { // they go first, by the stand-in too
 		for _, b := range append(earlier, b) {
 			o.admitGated(q, b, now)
 		}
@@ -306,7 +325,12 @@ func (o *Outbound) reject(it *item) {
 	if !o.plane.cfg.Firewall.Rejects(firewall.Outbound) {
 		return
 	}
-	if reply := packet.AppendReject(nil, it.Data, &it.Info); len(reply) > 0 && o.io.Deliver(offload.Plain(reply)) != nil {
+	o.tellSender(packet.AppendReject(nil, it.Data, &it.Info))
+}
+
+// tellSender gives the device a packet of our own making, unless that is empty.
+func (o *Outbound) tellSender(reply []byte) {
+	if len(reply) > 0 && o.io.Deliver(offload.Plain(reply)) != nil {
 		o.plane.drop(DropDevice, 1)
 	}
 }

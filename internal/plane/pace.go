@@ -165,6 +165,10 @@ func (w *writer) drain(pc *pacer, now mono.Time) mono.Time {
 	if opens := h.sent.Add(h.wait); now < opens {
 		return opens
 	}
+	if h.left != nil && !h.left.line.Served(h.leftEnd) {
+		return now.Add(threadDrain)
+	}
+	h.left = nil
 	pc.queue, h.former, h.held, h.holding, h.cut = append(h.former, h.held...), nil, nil, false, false
 	return w.drain(pc, now)
 }
@@ -188,13 +192,17 @@ func (t *Tunnel) SendRawBehind(path Path, datagram []byte, now mono.Time) {
 		p.SendRaw(path, datagram, now)
 		return
 	}
-	for _, q := range p.allIngresses() {
-		q.awaitStamp()
-	}
+	p.awaitStamps()
 	p.own.mu.Lock()
 	defer p.own.mu.Unlock()
 	if c := p.own.out.begin(t.nebula.tx, 1, &path); c != nil {
 		c.add(datagram)
 		p.own.out.submit(t.nebula.tx, c, now)
+	}
+}
+
+func (p *Plane) awaitStamps() {
+	for _, q := range p.allIngresses() {
+		q.awaitStamp()
 	}
 }

@@ -25,6 +25,7 @@ type spanning struct {
 	joined *order.Window
 }
 
+// spanState is handed over by its number, so a new one goes last.
 type spanState uint8
 
 const (

@@ -65,7 +65,7 @@ type Tunnel struct {
 
 	confirming                  sync.Mutex
 	confirmed, laneway, removed atomic.Bool
-	primary                     atomic.Bool
+	primary, suspect            atomic.Bool
 	wakeDelay                   atomic.Int32 // how long after data an EventActive is due, or 0 if none is
 	peerEpoch, rank             atomic.Uint64
 	validation                  validation

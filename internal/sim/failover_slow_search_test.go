@@ -204,6 +204,17 @@ func TestPeersThatCannotHearAHubDelayNoOtherCaller(t *testing.T) {
 	eachSeed(t, func(s scene) { s.check(s.callBesideDeafPeers(4*second, 500*ms)) })
 }
 
+func TestDeafPeersThatKeepMakingNewCallsDelayNoOtherCaller(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		s.check(s.callBesideDeafPeers(10*second, 500*ms, func(h *sim.Host) {
+			s.After(4*second+s.upTo(10*second), func() {
+				h.Kill()
+				h.Start()
+			})
+		}))
+	})
+}
+
 func TestPeersThatCannotHearAHubDelayNoBurstOfCallers(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		knownbug.Sometimes(s, "deaf-peers-slow-first-contact", s.callBesideDeafPeers(2*second, 100*ms))
@@ -221,7 +232,7 @@ func TestPeersThatHaveJustCalledAHubInVainDelayNoOtherCaller(t *testing.T) {
 }
 
 // callBesideDeafPeers has callers with one way back of eight come a gap apart, from some time after the deaf. It names those that were late.
-func (s scene) callBesideDeafPeers(after, gap time.Duration) error {
+func (s scene) callBesideDeafPeers(after, gap time.Duration, eachDeaf ...func(*sim.Host)) error {
 	const deaf, callers = 40, 12
 	c := s.crowd(deaf+callers, func(*sim.Host, bool) {})
 	s.Net.Tap = func(d sim.Datagram) bool {
@@ -233,6 +244,9 @@ func (s scene) callBesideDeafPeers(after, gap time.Duration) error {
 	}
 	for _, h := range c.peers[:deaf] {
 		s.AddFlow(h, c.hub, second, 100)
+		for _, change := range eachDeaf {
+			change(h)
+		}
 	}
 	s.run(after)
 	var flows []*sim.Flow

@@ -73,16 +73,35 @@ func TestNebulasRarerLongRepliesLeaveANarrowPath(t *testing.T) {
 
 func TestNebulasLongRepliesLeaveANarrowPathThoughAMinuteApart(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
-		knownbug.Always(s, "nebulas-rare-long-replies", s.pollAsTheWayBackNarrows(a, b, time.Minute))
+		s.check(s.pollAsTheWayBackNarrows(a, b, time.Minute))
+	})
+}
+
+func TestNebulasRareLongRepliesLeaveANarrowPathThoughShortOnesComeBetween(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.introduce(a, b)
+		s.AddFlow(b, a, 5003*ms, 100)
+		s.run(2500 * ms)
+		s.check(s.pollAsTheWayBackNarrows(a, b, 5*second))
+	})
+}
+
+func TestNebulasRareLongRepliesLeaveANarrowPathInTime(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		knownbug.Always(s, "nebulas-rare-long-replies", s.pollLosingAtMost(1, a, b, 5*second))
 	})
 }
 
 func (s scene) pollAsTheWayBackNarrows(client, server *sim.Host, gap time.Duration) error {
+	return s.pollLosingAtMost(7, client, server, gap)
+}
+
+func (s scene) pollLosingAtMost(limit int, client, server *sim.Host, gap time.Duration) error {
 	s.introduce(client, server)
 	s.poll(client, server, 5, gap)
 	narrow := client.Listen()
 	s.Net.Tap = func(d sim.Datagram) bool { return d.To != narrow || len(d.Data) < 1000 }
-	if replies := s.poll(client, server, 20, gap); replies.Lost() > 7 {
+	if replies := s.poll(client, server, 20, gap); int(replies.Lost()) > limit {
 		return fmt.Errorf("%d of %d replies were lost", replies.Lost(), replies.Sent)
 	}
 	return nil
@@ -154,6 +173,45 @@ func TestNebulaLeavesAPathThatNarrowsBesideShorterPackets(t *testing.T) {
 		s.run(2 * second)
 		s.Net.Tap = func(d sim.Datagram) bool { return d.To != a.Listen() || len(d.Data) < 1100 }
 		s.run(2 * promise)
+		s.stallsAtMost(promise, flows)
+	})
+}
+
+// overdueOnAPathThatWasNarrow begins a flow of long datagrams from a Nebula, beside a stream that its path passes.
+func (s scene) overdueOnAPathThatWasNarrow(ours, nebula *sim.Host, begin func() *sim.Flow) error {
+	s.Net.Tap = func(d sim.Datagram) bool { return d.To != ours.Listen() || len(d.Data) < 1100 }
+	s.introduce(ours, nebula)
+	short := s.AddFlow(nebula, ours, 20*ms, 1000)
+	s.run(2*second + s.upTo(second))
+	long := begin()
+	s.run(2 * promise)
+	s.nothingLost([]*sim.Flow{short})
+	return overdue(long)
+}
+
+func TestNebulaLeavesAPathThatWasNarrowBeforeItsTransferBegan(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.check(s.overdueOnAPathThatWasNarrow(a, b, func() *sim.Flow { return s.AddStream(b, a, 10*ms, 200*ms).Acks() }))
+	})
+}
+
+func TestNebulaLeavesANarrowPathThatDropsFewOfItsDatagrams(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		symptom := s.overdueOnAPathThatWasNarrow(a, b, func() *sim.Flow { return s.AddFlow(b, a, 500*ms, 1200) })
+		knownbug.Always(s, "shorter-packets-hide-nebulas-narrow-path", symptom)
+	})
+}
+
+func TestNebulaLeavesAPathThatNarrowsSoonAfterALoss(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.introduce(a, b)
+		flows := []*sim.Flow{s.AddFlow(b, a, 20*ms, 1000), s.AddFlow(b, a, 20*ms, 1200)}
+		for _, narrowFor := range []time.Duration{20 * ms, 2 * promise} {
+			s.Net.Tap = nil
+			s.run(2 * second)
+			s.Net.Tap = func(d sim.Datagram) bool { return d.To != a.Listen() || len(d.Data) < 1100 }
+			s.run(narrowFor)
+		}
 		s.stallsAtMost(promise, flows)
 	})
 }

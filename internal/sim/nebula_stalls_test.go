@@ -24,20 +24,20 @@ func tcpOverdue(transfers ...*sim.Transfer) error {
 	return nil
 }
 
-// overdueAfterAnOutage cuts a transfer off for a time, and then until its last retry has some age.
+// overdueAfterAnOutage cuts a transfer off for a time.
 // TCP's fifth retry is about 6.5 s into that, and the sixth 13 s. A wait for a window puts them off.
-func (s scene) overdueAfterAnOutage(from, to *sim.Host, outage, age time.Duration) error {
+func (s scene) overdueAfterAnOutage(from, to *sim.Host, outage time.Duration) error {
+	return s.overdueAfterACut(from, to, outage, func(sim.Datagram) bool { return false })
+}
+
+func (s scene) overdueAfterACut(from, to *sim.Host, outage time.Duration, passes func(sim.Datagram) bool) error {
 	s.Net.SetAll(sim.Link{Rate: 10e6, Delay: ms, Queue: 5 * ms})
 	s.startAll()
 	tr := s.AddTransfer(from, to, sim.TransferOptions{})
 	s.run(2 * second)
 	s.check(tcpOverdue(tr))
-	s.Net.Tap = func(sim.Datagram) bool { return false }
-	for end, retries := s.Elapsed()+outage, tr.Sender.Timeouts; s.Elapsed() < end; s.run(10 * ms) {
-		if tr.Sender.Timeouts > retries {
-			end, retries = max(end, s.Elapsed()+age), tr.Sender.Timeouts
-		}
-	}
+	s.Net.Tap = passes
+	s.run(outage)
 	s.Net.Tap = nil
 	tr.Stall()
 	s.run(3 * promise)
@@ -49,21 +49,36 @@ func (s scene) overdueAfterAnOutage(from, to *sim.Host, outage, age time.Duratio
 
 func TestTransferFromNebulaResumesInTimeAfterAnOutage(t *testing.T) {
 	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
-		knownbug.Always(s, "slow-after-an-outage", s.overdueAfterAnOutage(nebula, ours, 7*second, 0))
+		knownbug.Always(s, "slow-after-an-outage", s.overdueAfterAnOutage(nebula, ours, 7*second))
 	})
 }
 
 func TestTransferToNebulaResumesInTimeAfterAnOutage(t *testing.T) {
 	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
-		s.check(s.overdueAfterAnOutage(ours, nebula, 7*second, 0))
+		s.check(s.overdueAfterAnOutage(ours, nebula, 7*second))
 	})
 }
 
-// The fifth retry is by then too old to be sent again.
+// Left to back off, TCP's last retry would be too old to be sent again, or be lost with the tunnel, or with the call for a new one.
 func TestTransferResumesInTimeAfterALongerOutage(t *testing.T) {
-	eachPair(t, func(s scene, ours, peer *sim.Host) {
-		knownbug.Always(s, "slow-after-an-outage", s.overdueAfterAnOutage(ours, peer, 9500*ms, 2600*ms))
-	})
+	for _, outage := range []time.Duration{9 * second, 14 * second, 20 * second, 35 * second, 70 * second, 300 * second} {
+		t.Run(fmt.Sprint(outage), func(t *testing.T) {
+			eachPair(t, func(s scene, ours, peer *sim.Host) {
+				s.check(s.overdueAfterAnOutage(ours, peer, outage+s.upTo(outage/4)))
+			})
+		})
+	}
+}
+
+func TestTransferResumesInTimeAfterAnOutageOfOneDirection(t *testing.T) {
+	for name, outward := range map[string]bool{"there": true, "back": false} {
+		t.Run(name, func(t *testing.T) {
+			eachPair(t, func(s scene, ours, peer *sim.Host) {
+				passes := func(d sim.Datagram) bool { return (d.From.Addr() == ours.Public) != outward }
+				s.check(s.overdueAfterACut(ours, peer, 5*second+s.upTo(40*second), passes))
+			})
+		})
+	}
 }
 
 // UDP takes two thirds of the tunnel's one path, and BBR does not yield to the loss. No path fails.

@@ -147,9 +147,12 @@ func (p *process) Deliver(parts [][]byte) error {
 	for _, part := range parts {
 		p.written = append(p.written, part...)
 	}
-	if ip := p.written[offload.HeaderLen:]; len(ip) >= tcpAt+packet.TCPHeaderLen && ip[protocolAt] == packet.TCP {
+	switch ip := p.written[offload.HeaderLen:]; {
+	case len(ip) >= tcpAt+packet.TCPHeaderLen && ip[protocolAt] == packet.TCP:
 		p.world.deliveredTCP(p.host, p.written)
-	} else {
+	case isHostUnreachable(ip):
+		p.world.deliveredUnreachable(p.host, ip[quoteAt:])
+	default:
 		p.world.delivered(p.host, ip)
 	}
 	return nil

@@ -3,7 +3,6 @@ package sim_test
 import (
 	"testing"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
 	"laneway/internal/sim"
@@ -82,6 +81,17 @@ func TestRestartedHostCallsBackByItsRelay(t *testing.T) {
 		s.run(second)
 		sheltered.Start()
 		s.run(5 * promise)
-		knownbug.Always(s, "relayed-host-cannot-call-back", stalledOver(second+promise, flow))
+		s.check(stalledOver(second+promise, flow))
+	})
+}
+
+func TestCallToAnUnknownAddressAsksNoRelay(t *testing.T) {
+	calledByRelay(t, func(s scene, _, sheltered *sim.Host, flow *sim.Flow, _ *bool) {
+		flow.Stop()
+		before := sheltered.Stats().Counters.Tx.Relay
+		s.AddFlow(sheltered, s.AddHost("absent"), 100*ms, 100)
+		s.run(20 * second)
+		asked := sheltered.Stats().Counters.Tx.Relay - before
+		s.want(asked == 0, "the relays were sent %d requests", asked)
 	})
 }

@@ -1,11 +1,9 @@
 package sim_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -40,11 +38,6 @@ func TestRelayedPairLeavesAFaultyPathToItsRelay(t *testing.T) {
 					}
 					made := handshakes(a, b, hub)
 					s.run(promise)
-					if fault == "narrow for frames" && ends[0].Nebula && ends[0] != hub {
-						s.run(second)
-						knownbug.Always(s, "shorter-packets-hide-nebulas-narrow-path", errors.Join(overdue(flows[2]), overdue(flows[3])))
-						return
-					}
 					s.stallsAtMost(limit, flows)
 					later := []*sim.Flow{s.AddFlow(a, b, 10*ms, size), s.AddFlow(b, a, 10*ms, size)}
 					s.run(second)

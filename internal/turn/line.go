@@ -44,6 +44,9 @@ func (l *Line[T]) Start(first uint64) { l.next.Store(first) }
 // Due reports whether an item with this first number would be served at once, by the thread that adds it.
 func (l *Line[T]) Due(first uint64) bool { return l.next.Load() == first }
 
+// Served reports whether all items that are numbered below end have been.
+func (l *Line[T]) Served(end uint64) bool { return l.next.Load() >= end }
+
 // Add puts in an item that stands for count numbers from first.
 func (l *Line[T]) Add(first, count uint64, item T, s Server[T]) {
 	l.mu.Lock()

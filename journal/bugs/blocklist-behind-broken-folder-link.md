@@ -54,6 +54,7 @@ The key is the mount's absolute path, which 0.2.0 passes over. The mount of the 
 A record that the disk refuses is written again every 5 s. Failing the reload was proposed, but its entries are in force by then, and must be.
 
 **Still open.** A start with no record, or with a disk that has been full since the entry came, cannot tell a share that is mounted by hand from a plain folder. Their files are the same.
+Keeping the record in the configuration's own `state` folder, as a member does, was weighed and not built. The unit has a state directory already, and a trial run as root would leave a folder that stops a host with no fleet.
 
 ## Tests
 

@@ -14,8 +14,20 @@ The successor also looks a waiting fragment up among the datagrams that it has i
 
 **Cost.** A datagram takes one turn, of up to 50 ms at the cap's rate, and other flows wait for it. The rest of a longer one leaves even if its gate has shut.
 
-**Left.** A cap can still drop part of such a longer datagram, or of an IPv6 one that two batches divide. With datagrams of 20,000 bytes the script still had 73 packets out of order, in one run.
-That size was not run on 74acca17, so it may be a regression.
-It was blamed on that split, wrongly: 50 ms at the script's 10 Mbit/s is 62 kB. Three small tests of a full cap, with no upgrade, showed nothing. So it is not traced, and has no test.
-
 **Tests.** `TestWaitingFragmentsKeepTheirOrderThroughAnUpgrade` and `TestAFullCapDropsWholeDatagrams`, in `internal/plane`.
+
+## Longer datagrams
+
+With datagrams of 20,000 bytes the script still had 73 packets out of order. A split in the cap was suspected, and wrongly cleared, since 50 ms at its 10 Mbit/s is 62 kB.
+
+**Repeated** on real daemons, with ten upgrades in each run. Eight such flows at 10 Mbit/s had 5 out of order, 0.5 s after an upgrade. Three at 2 Mbit/s had 36, the first before any upgrade. One or three at 10 Mbit/s had none.
+The `t-core` tester, a model, found it too with no upgrade (`t-core-cap-splits-datagrams-and-reorders`). 74acca17 passes that script, so it was a regression.
+
+**Cause.** A datagram took several turns of the cap, which dropped the first and sent the rest. The receiver had lost nothing, so it delivered those at once, ahead of an earlier datagram's that it was still gathering.
+At 2 Mbit/s the length divides it. After an upgrade, by reading, the gate does, as it releases a few packets at a time.
+
+**Fix.** The sender notes when a first fragment leaves. A later one whose turn comes before that is dropped, whatever took the first: a cap, a full gate, the firewall or the MTU. The note is handed over.
+
+**Wrong guess.** That the device's queue overflowed in the pause. It dropped nothing, even at 16,000 fragments a second.
+
+**Test.** `TestNoFragmentOutlivesAFirstThatACapHasDropped`, in `internal/plane`.

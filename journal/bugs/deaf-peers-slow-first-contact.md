@@ -12,8 +12,9 @@ In the script 0 of 24 calls then took over 3 s, against 7 of 12. The deaf peers 
 **Rejected,** by arithmetic: counting only young tunnels as the crowd. Forty deaf peers, each answered afresh every 15 s, would then draw 256 replies a second, and use up the budget.
 
 **Still open.** Callers that come faster than that, or whose clocks are over 3 s behind the hub's, are treated as before. A higher rate would take the probes that the hub's failovers need.
-At the default `lighthouse.interval` of 10 s each call has a new message, so 20 deaf peers take every turn by themselves. The `vchaos3` tester, a model, found that (`vchaos3-deaf-peers-take-every-turn`): 18 calls of 48 took over 3 s.
-Its idea is untried: to remember a turn by the caller's certificate, until that has confirmed a tunnel.
+
+**Fixed since.** At the default `lighthouse.interval` of 10 s each call has a new message, so 20 deaf peers took every turn by themselves. The `vchaos3` tester, a model, found that (`vchaos3-deaf-peers-take-every-turn`): 18 calls of 48 took over 3 s.
+A caller that has left a tunnel unconfirmed for 3 s now gets no turn, which needs no new table. `TestDeafPeersThatKeepMakingNewCallsDelayNoOtherCaller` stalled for up to 11 s before.
 
 **Tests.** `TestPeersThatCannotHearAHubDelayNoOtherCaller` passes 30 seeds. Its callers begin 4 s after the deaf peers. From 2 s, while those still have their turn, 8 calls of 360 were late, against 8 of 12 before.
 `TestPeersThatCannotHearAHubDelayNoBurstOfCallers` and `TestPeersThatHaveJustCalledAHubInVainDelayNoOtherCaller` are the expected failures.

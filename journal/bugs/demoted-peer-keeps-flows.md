@@ -70,5 +70,8 @@ One verdict of its 10,668 still changed: a reply on such a connection, after the
 It costs a map lookup for each accepted connection, and a write every 10 s while new pairs appear. Of more than 32,768 pairs, a random one goes.
 A connection that only Nebula or 0.2.0 saw opening has no note, unless that peer has called the server again. The blocklist ends those.
 
+For those we built a narrower form of the first dropped idea: an unknown forwarded connection is the peer's if an inbound rule names that very port for other peers, and Linux does not call from it.
+It shut port 22, but `TestFirewallDifferential` went from 250 verdicts unlike Nebula's to 253, with no peer demoted, and a rule with `port: any` stayed open. It is a guess by port numbers, so it was taken out.
+
 **Tests.** `TestADemotedPeerLosesAConnectionThatWasIdleMeanwhile`, `TestADemotedPeerLosesAConnectionFirstSeenMidway`, `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway`, `TestAServersRepliesOpenTheGatewayThatTheyLeaveBy`, `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule`,
 `TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt`, `TestALostRuleShutsNoOtherFlowsFragments` and `TestAgreesWithModel`, in `internal/firewall`. `TestAcceptedTellsAServersConnectionsFromItsCalls`, `TestAcceptedKnowsTheConnectionOfAListenerThatHasClosed` and `TestConntrackTellsWhoOpenedATranslatedConnection`, in `internal/nic`, ask the real kernel.

@@ -34,7 +34,7 @@ It now waits as one made through a stand-in does, and only once: `TestConnection
 | Two masquerading gateways restart in turn: connections reset, of 16, in one run | 6 | 0 |
 | With no NAT, one stops for good: the longest stall of 8 streams, in three alternating runs | 0.39, 0.43, 0.47 s | 3.88, 3.86, 3.96 s |
 
-A stall was preferred to a reset. It is longer than the wait, probably because only TCP's next retransmission releases the waiting packets. A timer at the gate should bring it near 2 s, and was not built.
+A stall was preferred to a reset. It is longer than the wait, probably because only TCP's next retransmission releases the waiting packets.
 The wait is now 1.2 s, so that TCP's third retry ends it and not its fourth. The same scripts then stalled for 1.81, 1.80 and 1.79 s, and reset none of 16.
 New connections, UDP, and connections that another gateway has answered still move at once.
 
@@ -44,4 +44,7 @@ Staying with a stand-in that has not answered would keep a SYN's retries on one 
 **Tests.** `TestWhatAFlowHasWaitingGoesFirstByTheStandIn` and `TestConnectionStaysWithTheGatewayThatItBeganBehind`, in `internal/plane`. The second replaces an expected failure that used a UDP flow with no answers.
 `TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer` required that the earlier packets go on waiting, and now requires that none do.
 
-**Still open.** `TestWhatWaitsForAStoppedGatewayLeavesWhenTheWaitEnds` shows what is left, as an expected failure.
+**The wait's end** still needed TCP's next retry, which can be many seconds off on a long path or after earlier losses. The gate now has a timer, at which its packets are routed anew: `TestWhatWaitsForAStoppedGatewayLeavesWhenTheWaitEnds`.
+The same timer at the end of a new flow's 2 s was tried. Two older tests require those packets to wait for the flow's next, so that stays.
+
+**What no host can mend.** A connection behind a masquerading gateway that stays away is reset, as its state is that gateway's.

@@ -24,3 +24,9 @@ It probes from them after 1.2 and 1.8 s. Any lighthouse will do, Nebula's too. "
 A stateful firewall with no NAT is not recognised.
 
 **Tests.** `TestNebulaInANATLeavesAFaultyPath` passes 200 seeds, and `TestNebulaInANATIsLedOffADeadPath` three real releases. `TestNebulaInANATThatChangesPortsLeavesADeadPath` is an expected failure.
+
+**Tried for a NAT that changes ports.** For 3 s after a request, a punch from the peer's address to a port that we had named drew a probe. The simulated flow then resumed, but after 3.7 s, and a real 1.6.1 answered after 2.4 s.
+Nebula 1.9.5 and 1.11.1 failed the same test, which allowed 15 s. That was not traced, and the change was not kept.
+
+**More that is left,** from a tester (a model), with causes by reading. No opening is asked for if the Nebula's own address is in 100.64.0.0/10, or an allow list hides it, as `behindNAT` wants a private one.
+A host with many addresses lists the ports past the ten that are kept.

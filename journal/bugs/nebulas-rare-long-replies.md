@@ -29,5 +29,13 @@ On real daemons, with a one-way stream and 2 to 5% loss on every way back, a tes
 
 After such a gap the counters are also read for up to 30 s, where it was 2 s.
 
-**Still open.** The first four replies are lost. Those that are over 30 s apart never add up, and by reading nor do those over 2 s apart with short data between them.
-`TestNebulasLongRepliesLeaveANarrowPathThoughAMinuteApart` is an expected failure.
+**A third fix.** Replies that were over 30 s apart never added up, nor did those over 2 s apart with short data between them. The evidence had lapsed only because it kept the tests going.
+The tests now end as before, and the evidence stands until a long datagram comes, or 40 others have crossed with no gap.
+That alone still lost 20 replies of 20: the tunnel moved, passed for idle 20 s later, and went back. So light traffic that has left a narrow path now counts as idle only after 90 s, and after its return one gap moves it again.
+To stay off for the whole five minutes failed `TestAnyFaultsLeaveAMonitorThatWorks`, which wants an idle tunnel back in three.
+
+**Cost.** Such a tunnel is idle off the listen port for 90 s, where it was 20 s.
+
+**Tests.** `TestNebulasLongRepliesLeaveANarrowPathThoughAMinuteApart` and `TestNebulasRareLongRepliesLeaveANarrowPathThoughShortOnesComeBetween`.
+
+**Still open.** The first four replies are lost, and one at each return. By reading, replies that are over 90 s apart each meet a return, and are all lost. One gap is no evidence, as any path has some. `TestNebulasRareLongRepliesLeaveANarrowPathInTime` is an expected failure.

@@ -8,6 +8,7 @@
 But a Nebula's threads share one counter, and pass each other on a network that keeps order. Whole packets survive that, as they are judged by their own flow.
 
 **Fix.** A Nebula's fragment is dropped only with a sign that the network delayed it. It came by another path than the latest data, or on a replaced tunnel, or the tunnel has had to drop a packet for its flow's order.
+The converse rule, which drops what such a fragment has passed, had the same mistake, and would have dropped whole packets of any flow. It asks for the same sign.
 
 With six copies on five cores, beside a full CI run, 60 runs of 60 then passed.
 
@@ -16,7 +17,7 @@ With six copies on five cores, beside a full CI run, 60 runs of 60 then passed.
 - To judge it by all flows between its two addresses. Those are on several threads too.
 - To hold it until its first comes. That may have gone by another gateway, and then never does.
 
-**What is left.** Suppose that a path reorders for the first time, delays only a later fragment, and has lost its first. That looks the same on the wire as a slow thread, so it leaves the device late.
+**What is left.** Suppose that a path reorders for the first time, delays only a later fragment, and has lost its first. That looks the same on the wire as a slow thread, so it leaves the device late. The same goes for one that comes early.
 No program receives it, since its datagram is never whole. The older test had just this case, which is now an expected failure.
 
 **Tests.** In `internal/plane`: `TestAFragmentThatAnotherOfNebulasThreadsPassesIsDelivered`, `TestANebulasLateFragmentIsDroppedThoughItsFirstIsUnknown`, and `TestAPathsFirstReorderingDeliversNoFragmentLate` for what is left.

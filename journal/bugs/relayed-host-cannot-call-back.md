@@ -10,10 +10,19 @@ two relays, nothing passed until the caller spoke again. A renewed certificate n
 **Fix.** A peer that lists none, and whose tunnel is relayed, is called through our own relays. A dial that times out passes that on to the next one within a minute, so it lasts for as long as
 there is something to send.
 
-**Not done.** Trying our own relays for every host that lists none. That would send each scan and each call to a dead host through the relays, and relay pairs that never asked for it.
-
-**Left.** After a restart, the host has no way to that peer, as with Nebula. After a silence [it now has](idle-spoke-is-lost-for-good.md).
-
 **Test.** `TestHostThatWasCalledByItsRelayCallsBackThatWay`, in `internal/sim`. Its outage and its dead relay fail without the fix. Its clean stop and its renewal pass either way, and only the scripts show those.
 
-**Still open.** `TestRestartedHostCallsBackByItsRelay` shows what is left, as an expected failure.
+## After a restart
+
+That fix, and [the one for a silence](idle-spoke-is-lost-for-good.md), rest on memory of the last tunnel. A restarted host has none, and nor has one that speaks first.
+
+**A wrong guess.** Trying our own relays for every host that lists none was first rejected, as it would send scans and calls to dead hosts through the relays. But a lighthouse has no address for those.
+
+**Fix** (`considerOwnRelays`). A dial for data whose peer has an address, and has been silent there for 1.5 s, also goes by our own relays. The peer's call to us would take the same way, so no new pair is relayed.
+It still tells the peer that it needs a tunnel, so a scan of ports goes ahead. A lighthouse, one of our relays, and a host that has queued our call are only dialled directly.
+
+**Not chosen.** Storing the ways on disk, which does nothing for a first contact.
+
+**Cost.** The relays are asked for a static host that is down, and for any other until its lighthouse has given it up.
+
+**Tests.** `TestRestartedHostCallsBackByItsRelay` never resumed before. `TestCallToAnUnknownAddressAsksNoRelay` holds the bound.

@@ -85,3 +85,7 @@ To the relay that looks just like a restart, so it must choose. Moving the ways 
 A Nebula that returns renewed after 6 s or more, or at a round trip of 300 ms, still strands its sender for about 20 s (`wrelays4-slow-renewed-restart`). The relay has begun the new hop itself by then,
 so its 2 s have run out, or the unconfirmed hop passes for proof. The tester tried waiting for confirmation and counting from it. That cured 8 runs of 8 with 1.10.3 and 1.11.1, but cannot help 1.9 or older,
 and by reading it widens the cost just described, so it was not kept. `TestNebulaBehindOurRelayResumesAfterItsPeerComesBackRenewedAndLate` is the expected failure.
+
+**Tried, and undone: b5136596.** A relay named the inner tunnel in a `recv_error` as its entry ended, and a restarted daemon called the relayed Nebulas that it had lost. That cured five expected failures.
+But a tester, a model, stopped one of two relays under a pair of 1.11.1, of which only the sender listed relays. They were silent for the remaining 22 s, in 2 runs of 2, and had lost nothing before.
+By reading, the notice ends a tunnel that still has another relay. The call after a crash may be sound by itself.

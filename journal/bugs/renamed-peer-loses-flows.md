@@ -19,8 +19,6 @@ next restart, however much later, froze every connection opened since (`verify1-
 and a new host at that address would get the old one's. Keying by public key would lose flows at a renewal with a new key.
 
 **A restart under a new name** left no old tunnel to compare with. The firewall now remembers a peer that has lost its last tunnel, for as long as a flow can last, and compares with that.
-The memory is not handed over, so an upgrade between the peer's stop and its start loses it.
+At first an upgrade between the peer's stop and its start lost that memory. It is now handed over, which also keeps a connection with [a gateway that is restarting](late-gateway-takes-its-flows-back.md).
 
-**Tests.** `TestFlowsOutliveAPeersNewName` and `TestFlowsOutliveAPeersRestart`, end to end, and `TestOnlyTheSameKeyTakesADepartedPeersFlows`.
-
-**Still open.** `TestARenamedPeerKeepsItsFlowsAcrossAnUpgrade` shows what is left, as an expected failure.
+**Tests.** `TestFlowsOutliveAPeersNewName` and `TestFlowsOutliveAPeersRestart`, end to end, and `TestOnlyTheSameKeyTakesADepartedPeersFlows` and `TestARenamedPeerKeepsItsFlowsAcrossAnUpgrade`.

@@ -11,6 +11,9 @@
 **Wrong turns.** Barring the key outright would shut out each host that was demoted as Nebula's users do it, by listing its old certificate. An entry that the fleet has too is left to the fleet, or a host could not regain a group.
 The first design noted a certificate only as it was refused, and so missed a peer that was off from the listing until its renewal.
 
-**Still open.** A host that has never been shown the listed certificate cannot know its key. Only the authority could tell it, and hosts do not report their lists. `fleet revoke` has no such gap.
+**A certificate that the host never saw.** Only the authority knows its key, so the host asks it about each entry that the fleet lacks: before it counts as confirmed, and within 10 s of a reload. The answers are stored, and close live tunnels too.
+The authority keeps an index in memory, since reading every row for each of a site's hosts would take the square of their number. It says nothing of an expired certificate: adopted networks list many whose hosts were given new ones on purpose.
 
-**Tests.** `TestARenewalDoesNotPassAHostsOwnBlocklist`, and `TestWhichRenewalsAHostsOwnBlocklistRefuses`, which also shows what is open.
+**Still open.** Until the authority has answered, such a host has only a hash of the old certificate, from which nothing follows about the new. `fleet revoke` has no such gap.
+
+**Tests.** `TestARenewalDoesNotPassAHostsOwnBlocklist`, `TestAHostRefusesTheRenewalOfAListedCertificateThatItNeverSaw`, and `TestWhichRenewalsAHostsOwnBlocklistRefuses`, which also shows what is open.

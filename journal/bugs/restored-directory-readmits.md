@@ -40,4 +40,5 @@ The scripts and their tests have since given way to [the fleet commands](../flee
 passes over the addresses that they hand back, and [records its hosts](init-and-join-share-a-name.md) before it writes their files. `TestInitInASnapshotGivesNoAddressTwice` shows it.
 A tester, a model, found the other side of that (`t3-init-is-stuck-after-restore`): after a restore, `init` picked the same taken address for ever.
 A network with no authority has no second copy to ask, so there the limit stays.
+By reasoning, no check can end it: `init` sees the same files in a snapshot as in a directory that lay idle. A boot ID in the stamp would refuse after every reboot and miss a snapshot with memory, and random addresses would only make a clash rarer.
 `TestInitWithNoFleetGivesNoAddressTwiceInASnapshot` expects that failure.

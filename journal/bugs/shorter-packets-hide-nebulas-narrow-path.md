@@ -1,4 +1,4 @@
-# Open: a Nebula's shorter packets hide a path that drops its longest
+# Partly open: a Nebula's shorter packets hide a path that drops its longest
 
 **Found by** the test of [a relay's narrow hop](relay-stays-on-a-narrow-path.md), in the simulation only. Promises N7, B4.
 
@@ -14,8 +14,13 @@ With half the paths narrow, a transfer beside such a stream stayed stalled for a
 Loss on every path that begins just as a transfer ends causes 2 to 4 moves, with no loss of their own (`vnarrow-false-narrow-on-light-loss`, by a tester, a model). The fix is kept, as a stall with no end is worse.
 `TestLossThatBeginsAsATransferEndsMovesNothing` is an expected failure.
 
-**Open** if the path was narrow before the full-size flow began, or had lost data in the 10 s before it narrowed.
-The first looks the same as a policer or a full socket, which also drop data and spare tests. The second looks the same as a transfer that ends beside a lossy stream, which for shorter streams causes 56 needless moves in those 18 minutes.
+**Fixed for a path that was narrow before the full-size flow began, or had just lost data.** The first had been left as it looks the same as a policer or a full socket, which also drop data and spare tests.
+But those pass some datagrams of the full MTU. So many gaps, with no test lost, now count if nothing as long as our MTU or Nebula's default arrives. They must follow 10 s with none, or last for two readings.
+By arithmetic, one reading alone would move a stream that loses 2% about once a minute. Only a longer datagram than before then clears the path.
 
-**Tests.** `TestNebulaLeavesAPathThatNarrowsBesideShorterPackets` and `TestTransfersThatEndBesideALossyStreamMoveNothing`.
-`TestRelayedPairLeavesAFaultyPathToItsRelay/narrow_for_frames`, where the sender is a Nebula, is an expected failure for the first open case.
+**Cost.** A policer that meets a stream of 900 to 1,270 bytes now causes moves, up to 30 s apart, as it did for shorter streams.
+
+**Open** if the long datagrams are so few that their loss could be chance. A transfer's retries could still be told by their doubling gaps, but only after 6 s or so. That was not built.
+
+**Tests.** `TestNebulaLeavesAPathThatNarrowsBesideShorterPackets`, `TestNebulaLeavesAPathThatWasNarrowBeforeItsTransferBegan`, `TestNebulaLeavesAPathThatNarrowsSoonAfterALoss`,
+`TestRelayedPairLeavesAFaultyPathToItsRelay/narrow_for_frames` and `TestTransfersThatEndBesideALossyStreamMoveNothing`. `TestNebulaLeavesANarrowPathThatDropsFewOfItsDatagrams` is an expected failure.

@@ -1,4 +1,4 @@
-# Open: a flow can wait over 3 s after a host's outage has ended
+# Partly open: a flow can wait over 3 s after a host's outage has ended
 
 **Found by** earlier chaos runs ([the fourth closing check](../closing-check-4.md)): TCP waited up to 4.5 s between Laneway hosts and 9.4 s with Nebula, and UDP 0.6 and 1.3 s. CI allowed 60 s and said nothing.
 
@@ -13,12 +13,13 @@ With the two later ones it now waited at most 0.8 s, in the 6 runs that ended wi
 | Sender | Wait | Why |
 |---|---|---|
 | Nebula | 6 s after a cut of 7 s | We never saw its retry. Its kernel has had all our acknowledgements, so only a made-up or doubled packet could wake it |
-| Laneway, to Nebula 1.6.1 | The same, if a new tunnel ends the cut | It keeps one tunnel for a peer, so it refuses the old one's retry |
-| Laneway | 4.6 s after a cut of 9.5 s | The retry is over 2.5 s old, and [would teach TCP that round trip](../full-queues.md#left) |
+| A host whose own daemon was down | By reading, the same | Nobody saw its retries, or answered them |
+
+Any other Laneway sender is [fixed](#fixed-the-timeout-no-longer-grows).
 
 A path that dies just after Nebula's pause (K24) is [another bug](pause-passes-for-a-round-trip.md).
 
-**Tests.** `TestTransferToNebulaResumesInTimeAfterAnOutage` holds the fix. `TestTransferFromNebulaResumesInTimeAfterAnOutage` and `TestTransferResumesInTimeAfterALongerOutage` are expected failures.
+**Tests.** `TestTransferToNebulaResumesInTimeAfterAnOutage` holds the fix. `TestTransferFromNebulaResumesInTimeAfterAnOutage` is an expected failure.
 `TestPromisesHoldInChaos` reports each such wait as an expected failure. UDP between Laneway hosts fails it after 15 s, and any flow after 60 s.
 
 ## A pause becomes a round trip
@@ -50,3 +51,19 @@ Nothing was changed. To drop what has waited through a pause would add losses, a
 
 A tail that followed a silence was kept for twice that silence, up to 30 s. `TestTransferResumesInTimeAfterALongerOutage` then passed toward a Nebula, but between Laneways it still stalled for 5.2 s, which was not traced.
 It was not kept: it helps only while the tunnel lasts, which is about 10 s, and the round trip that it teaches TCP was not measured. A longer outage also needs the gate to keep a retry, and the dial to go on.
+
+## Fixed: the timeout no longer grows
+
+A Laneway sender still waited 4.6 s after a cut of 9.5 s, as a retry that is over 2.5 s old [would teach TCP that round trip](../full-queues.md#left). Nebula 1.6.1 also refused the retry of a replaced tunnel.
+
+**The wrong guess** in every attempt above was that an old retry has to be kept. One that has been sealed may have arrived, so it cannot go again on a new tunnel, and any that waits teaches a long round trip.
+
+**Fix** (`plane/outage.go`). Linux undoes one doubling of its timeout for each ICMP "unreachable" that quotes its retry (RFC 6069). While a peer has no tunnel, or its tunnel is being tested for a symptom,
+a segment that repeats the last one after a second or more draws enough of those to keep the timeout under 2 s. The retry itself goes on as before. So the first error comes about 3 s into an outage, and fresh retries keep the call for a new tunnel going.
+[An earlier note](../long-timeouts.md#chasing-the-tail) rejected such ICMP because it "reaches applications as an error". On an open connection it does so only with `IP_RECVERR`. It would end one that is opening, so a SYN draws none.
+
+**Cost.** A connection to a dead host retries every 1 to 2 s for the quarter of an hour that it lives, and the host is called for as long. It then ends with `EHOSTUNREACH` in place of `ETIMEDOUT`, as on a LAN.
+Each outbound packet costs one more atomic load. A sender behind a gateway gains only if it has RFC 6069.
+
+**Tests.** `TestTransferResumesInTimeAfterALongerOutage` waited for a retry to be 2.6 s old, which none now is. It cuts for 9 s to 6 minutes instead. `TestTransferResumesInTimeAfterAnOutageOfOneDirection` and
+`TestOnlyALateRetryToASuspectPeerDrawsAnError` are new. The simulated TCP had to be taught the rule, so `TestOutageLeavesTCPAShortTimeout` checks it on the real kernel, over IPv4 and IPv6.

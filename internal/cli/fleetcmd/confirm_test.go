@@ -51,9 +51,16 @@ func TestARenewalIsGivenOutOnceALedgerHasIt(t *testing.T) {
 func TestALighthouseBesideTheDatabaseIsNoSecondCopy(t *testing.T) {
 	t.Parallel()
 	r, north, south := northBesideTheDatabase(t)
-	token, backup := r.token(), r.backUp()
+	r.add("pc")
+	token, first, backup := r.token(), r.applicant(r.token()), r.backUp()
 	south.stop()
-	r.refuses("let south reach the authority", "token", "withdraw", token)
+	joined := make(chan error, 1)
+	background(t, func(ctx context.Context) {
+		_, err := first.join(ctx, "first")
+		joined <- err
+	})
+	r.refusesAll("let south reach the authority", "token withdraw "+token, "revoke pc")
+	wantError(t, <-joined, "south reach the authority")
 
 	// So the first machine can be lost whole.
 	south.start()

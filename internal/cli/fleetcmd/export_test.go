@@ -188,3 +188,16 @@ func TestAnExportedCIDRLeavesOutOnlyWhatOldNebulasTakeForEverybody(t *testing.T)
 		}
 	}
 }
+
+func TestAnExportForAnyHostWarnsOfACAThatOldNebulasRefuse(t *testing.T) {
+	t.Parallel()
+	p := policytest.New().Policy(1, 0)
+	old, err := policytest.New().CA.Sign(cert.TBSCertificate{
+		Version: cert.Version1, Name: "first", PublicKey: make([]byte, 32), Networks: []netip.Prefix{netip.MustParsePrefix("10.0.0.1/24")},
+	}, time.Now(), time.Minute)
+	check(t, err)
+	p.Trusted, p.Lineage = append(p.Trusted, old), []string{pki.Fingerprint(old)}
+	e, err := exportFor(p, nil, nil)
+	check(t, err)
+	wantText(t, fmt.Sprint(e.caveats), "1.6 refuses")
+}

@@ -67,15 +67,19 @@ func exportFor(p *policy.Signed, certs []cert.Certificate, own *policy.Own) (*ex
 	} else {
 		e.PKI.CA = pki.EncodeCerts(trust.CAs...)
 	}
+	readers := p.Trusted // whose hosts may get a file with no name
+	if len(certs) > 0 {
+		readers = certs[len(certs)-1:]
+	}
+	if slices.ContainsFunc(readers, readableBy16) && slices.ContainsFunc(p.Trusted, func(ca cert.Certificate) bool {
+		return !readableBy16(ca) && !slices.Contains(p.Lineage, pki.Fingerprint(ca))
+	}) {
+		e.caveats = append(e.caveats, "Nebula 1.6 refuses this file, as another CA that the fleet trusts has a newer format: run nebula -test before you reload")
+	}
 	if len(certs) == 0 {
 		return e, nil
 	}
 	host := certs[len(certs)-1]
-	if readableBy16(host) && slices.ContainsFunc(p.Trusted, func(ca cert.Certificate) bool {
-		return !readableBy16(ca) && !slices.Contains(p.Lineage, pki.Fingerprint(ca))
-	}) {
-		e.caveats = append(e.caveats, "Nebula 1.6 refuses this file, as another CA that the fleet trusts has a newer format")
-	}
 	e.addRoles(cfg, host, own)
 	e.addFirewall(cfg, host)
 	return e, nil

@@ -140,6 +140,7 @@ func (d *hostDir) edit(path string, text []byte, pem string) ([]byte, error) {
 	edited, err := editYAML(text, func(top section) {
 		if isWholeExport(text) {
 			top.dropExported()
+			top.find("pki").keepBlocklistForNebula()
 		}
 		if isExported(text) {
 			top.find("pki").keepStandIns(d.lackingCredentials())

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/pki"
 )
 
@@ -225,4 +226,35 @@ func FuzzJoinedFiles(f *testing.F) {
 			t.Error("fleet.shared_rules has changed")
 		}
 	})
+}
+
+func TestJoinLeavesAnExportsBlocklistToANebulaThatStillRuns(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.init("old")
+	h, lost, other := r.fromInit("old"), pki.Fingerprint(r.add("lost").cert()), r.add("other").cert()
+	r.run("revoke", "lost")
+	h.takeExport("old")
+	token := r.token()
+	text := read(t, h.join(token).join(token).file(memberFile))
+	wantText(t, text, `blocklist:\s+- "?`+lost)
+	write(t, h.file(memberFile), strings.Replace(text, lost, pki.Fingerprint(other), 1))
+	if h.join(token).admits(other) {
+		t.Error("an entry that the operator has put there is ignored")
+	}
+}
+
+func TestJoinKnowsAnExportThatHasLostItsComments(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.init("old")
+	r.run("policy", r.rules("inbound: []", "inbound: [{proto: tcp, port: 22, host: any}]"))
+	h := r.fromInit("old")
+	_, bare, _ := strings.Cut(r.run("export", "old"), "\n\n")
+	write(t, h.file(memberFile), bare)
+	var kept error
+	if rules := h.join(r.token()).own.Firewall.Inbound; len(rules) != 1 {
+		kept = fmt.Errorf("the host's own rules are %+v", rules)
+	}
+	knownbug.Always(t, "reformatted-export-outlives-the-join", kept)
 }

@@ -15,7 +15,8 @@ import (
 const policyComment = `# Written by 'laneway join'. This is the policy that the host joined under, and it pins the fleet's key.
 # The daemon keeps later ones, and its renewed certificates, in its state directory.`
 
-const replacesComment = "# Laneway goes back to the host's own certificate or CA as soon as that differs from this."
+const replacesComment = "# Laneway goes back to the host's own certificate or CA as soon as that differs from this.\n" +
+	"# It reads the blocklist above only once that does."
 
 // exportHeader matches the comment that begins a file from "fleet export". A join puts keptHeader in its place.
 var exportHeader = regexp.MustCompile(`# Policy \d+ of the fleet, from 'laneway fleet export'\..*`)
@@ -27,7 +28,7 @@ func isWholeExport(text []byte) bool {
 }
 
 func isExported(text []byte) bool {
-	return isWholeExport(text) || bytes.Contains(text, []byte(keptHeader))
+	return isWholeExport(text) || bytes.Contains(text, []byte(keptHeader)) || bytes.Contains(text, []byte(config.ReplacesKey))
 }
 
 func withoutExports(d config.Draft) config.Draft {
@@ -89,25 +90,36 @@ func (s section) pinPolicy(pem string) {
 	s.find("fleet").set("policy", "", &yaml.Node{Kind: yaml.ScalarNode, Style: yaml.LiteralStyle, Value: pem})
 }
 
-// dropExported leaves of an export only the credentials, as the host may have no others that are valid. The policy takes
+// dropExported leaves of an export only pki, as the host may have no other credentials, and may still run Nebula. The policy takes
 // the place of the rest, which would otherwise keep a port open or a lighthouse in use after the shared rules had dropped it.
 func (s section) dropExported() {
 	s.remove("static_host_map", "lighthouse", "listen", "relay", "firewall", "local_range", "x-ca")
-	s.find("pki").remove("blocklist")
 }
 
 // keepStandIns is for an export's pki. It keeps only the credentials that have a digest, so that none hides a file which is installed later.
 func (s section) keepStandIns(digests map[string]string) {
-	replaces := section{&yaml.Node{Kind: yaml.MappingNode}}
 	for _, key := range []string{"ca", "cert"} {
 		if digest, ok := digests[key]; ok {
-			replaces.set(key, "", &yaml.Node{Kind: yaml.ScalarNode, Style: yaml.DoubleQuotedStyle, Value: digest})
+			s.noteReplaced(key, digest)
 		} else {
 			s.remove(key)
+			s.find(config.ReplacesKey).remove(key)
 		}
 	}
-	s.remove(config.ReplacesKey)
-	if len(digests) > 0 {
-		s.set(config.ReplacesKey, replacesComment, replaces.Node)
+}
+
+// keepBlocklistForNebula is for the pki of an export that no join has edited.
+func (s section) keepBlocklistForNebula() {
+	var entries []string
+	for _, item := range s.find("blocklist").Content {
+		entries = append(entries, item.Value)
 	}
+	s.noteReplaced("blocklist", config.Digest(entries...))
+}
+
+func (s section) noteReplaced(key, digest string) {
+	if s.find(config.ReplacesKey).Kind != yaml.MappingNode {
+		s.set(config.ReplacesKey, replacesComment, &yaml.Node{Kind: yaml.MappingNode})
+	}
+	s.find(config.ReplacesKey).set(key, "", &yaml.Node{Kind: yaml.ScalarNode, Style: yaml.DoubleQuotedStyle, Value: digest})
 }

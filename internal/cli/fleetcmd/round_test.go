@@ -92,11 +92,12 @@ func TestASecondRestoreGetsTheLedgerAgain(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).serve()
 	north, south := r.twoLighthouses()
-	var first, second string
+	early, first, second := r.token(), "", ""
 	noneLost := changeAfterBackup(t, r, func() { first, second = r.backUp(), r.backUp(); south.stop() })
 	r.restore(first).serve()
 	north.await("done with handing back", func() bool { return r.row("late").Joined && r.row("north").Online })
-	r.restore(second).serve()
+	r.signsNothing(early)
+	r.restore(second).serve().signsNothing(early)
 	south.launch()
 	noneLost()
 }

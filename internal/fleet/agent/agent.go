@@ -186,14 +186,20 @@ func (a *Agent) take(ctx context.Context, u *protocol.Update, known *policy.Sign
 
 // caughtUp is for a host that has the policy of the authority, or of a lighthouse that can vouch for it.
 func (a *Agent) caughtUp(ctx context.Context) {
-	if state, _, _ := a.Daemon.InForce(); !state.blank {
-		return
+	if state, _, _ := a.Daemon.InForce(); state.blank {
+		a.amend(ctx, func(now *State) *State {
+			next := *now
+			next.blank = false
+			return &next
+		})
 	}
+}
+
+// amend makes a change to the state in force that leaves its policy and certificates alone.
+func (a *Agent) amend(ctx context.Context, change func(*State) *State) {
 	a.Daemon.Change(ctx, func(enforce func(*State) error) {
 		state, _, _ := a.Daemon.InForce()
-		next := *state
-		next.blank = false
-		_ = enforce(&next) // it fails only if the daemon is stopping
+		_ = enforce(change(state)) // it fails only if the daemon is stopping
 		a.storeSoon()
 	})
 }

@@ -31,18 +31,21 @@ type State struct {
 	kept []string
 	// refused is a newer policy of which only the revocations are in force, or nil.
 	refused *policy.Signed
+	// listed is what the authority has told of the certificates that the host's own blocklist names.
+	listed protocol.Holders
 	// blank says that the host has yet to catch up since it began with no stored state. It may have lost a policy that no other has.
 	blank bool
 }
 
 // stored is a State on disk, or in an upgrade.
 type stored struct {
-	Policy      []byte   `json:"policy"`
-	Certificate string   `json:"certificate"`
-	Replaces    string   `json:"replaces"`
-	Kept        []string `json:"kept,omitempty"`
-	Refused     []byte   `json:"refused,omitempty"`
-	Blank       bool     `json:"blank,omitempty"`
+	Policy      []byte           `json:"policy"`
+	Certificate string           `json:"certificate"`
+	Replaces    string           `json:"replaces"`
+	Kept        []string         `json:"kept,omitempty"`
+	Refused     []byte           `json:"refused,omitempty"`
+	Blank       bool             `json:"blank,omitempty"`
+	Listed      protocol.Holders `json:"listed,omitempty"`
 }
 
 // NewState returns the state in which a host joined, from its own files.
@@ -57,7 +60,7 @@ func NewState(c config.Fleet, certs []cert.Certificate) (*State, error) {
 
 // Encode returns what Decode reads.
 func (s *State) Encode() []byte {
-	to := stored{Policy: s.Policy.Bytes, Certificate: s.certificate(), Replaces: s.configured, Kept: s.kept, Blank: s.blank}
+	to := stored{Policy: s.Policy.Bytes, Certificate: s.certificate(), Replaces: s.configured, Kept: s.kept, Blank: s.blank, Listed: s.listed}
 	if p := s.newerRefused(); p != nil {
 		to.Refused = p.Bytes
 	}
@@ -75,7 +78,7 @@ func Decode(data []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &State{configured: from.Replaces, blank: from.Blank}
+	s := &State{configured: from.Replaces, blank: from.Blank, listed: from.Listed}
 	if s.Policy, err = policy.Open(from.Policy, header.Key); err != nil {
 		return nil, err
 	}
@@ -149,7 +152,7 @@ func (s *State) Keep(before *State) *State {
 	if s = s.withPolicy(before.Policy).revoking(before.kept); before.newerRefused() != nil {
 		s = s.withRevocationsOf(before.refused)
 	}
-	next := *s
+	next := *s.withListed(before.listed)
 	next.blank = s.blank && before.blank
 	if before.configured == s.configured {
 		next.certs = before.certs
@@ -178,7 +181,7 @@ func (s *State) store(dir statedir.Dir) error {
 func (s *State) Apply(own *config.Config, m pki.Material) (*config.Config, pki.Material) {
 	m.Certs, m.Revoked = s.certs, s.kept
 	cfg, m := s.Policy.Apply(own, m)
-	m.Expelled = s.Expels
+	m.Expelled = s.expelsOrRenews(own.PKI.Blocklist)
 	cfg.PKI.DisconnectInvalid = true // no policy blocks a certificate that has ended, and its address may be leased again
 	return cfg, m
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"math/rand/v2"
@@ -33,6 +34,7 @@ type session struct {
 	witness witness
 	// confirmed says that the authority has had nothing to add. One that may have lost a revocation sends news too, but never says that.
 	confirmed bool
+	lookedUp  []string // the host's own blocklist, as the authority last heard it
 
 	problems     []protocol.Problem
 	problemsAt   time.Time
@@ -81,12 +83,13 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 	if blocks {
 		s.caughtUp(ctx)
 	}
-	if blocks && (!update.HasNews() || err != nil) { // what is refused would be news for ever
+	lookupErr := s.lookUpListed(ctx)
+	if blocks && lookupErr == nil && (!update.HasNews() || err != nil) { // what is refused would be news for ever
 		s.confirmed = true
 		signal(s.synced)
 	}
 	s.witness.add(ctx, update.Records) // which waits for the disk
-	if err != nil {
+	if err := cmp.Or(err, lookupErr); err != nil {
 		return err
 	}
 	// The request that confirms a change is not kept waiting.

@@ -48,9 +48,10 @@ func (a *authority) serveHTTPS(ctx context.Context, listener net.Listener) error
 	mux.HandleFunc("POST "+protocol.HelloPath, func(w http.ResponseWriter, _ *http.Request) {
 		reply(w, http.StatusOK, protocol.Hello{Curve: a.Keys.Curve, Exchange: a.Keys.Exchange.PublicKey().Bytes()})
 	})
-	mux.Handle("POST "+protocol.JoinPath, endpoint[protocol.Join]{a, protocol.MaxRequest, a.screenSource, a.join})
-	mux.Handle("POST "+protocol.SyncPath, endpoint[protocol.Sync]{a, protocol.MaxRequest, a.screenStranger, a.sync})
-	mux.Handle("POST "+protocol.RestorePath, endpoint[protocol.Restore]{a, protocol.MaxTransfer, a.screenRestore, a.restore})
+	mux.Handle("POST "+protocol.JoinPath, endpoint[protocol.Join, protocol.Update]{a, protocol.MaxRequest, a.screenSource, a.join})
+	mux.Handle("POST "+protocol.SyncPath, endpoint[protocol.Sync, protocol.Update]{a, protocol.MaxRequest, a.screenStranger, a.sync})
+	mux.Handle("POST "+protocol.RestorePath, endpoint[protocol.Restore, protocol.Update]{a, protocol.MaxTransfer, a.screenRestore, a.restore})
+	mux.Handle("POST "+protocol.ListedPath, endpoint[protocol.Lookup, protocol.Holders]{a, protocol.MaxRequest, a.screenMember, (&holders{authority: a}).lookUp})
 	server := &http.Server{
 		Handler: mux, BaseContext: func(net.Listener) context.Context { return ctx }, ErrorLog: slog.NewLogLogger(a.Log.Handler(), slog.LevelDebug),
 		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTime, ReadTimeout: requestTime, WriteTimeout: 2 * requestTime,
@@ -106,14 +107,14 @@ func forbid(format string, args ...any) error {
 }
 
 // endpoint serves one kind of request.
-type endpoint[T any] struct {
+type endpoint[T, Reply any] struct {
 	*authority
 	limit  int64
 	screen func(context.Context, caller) error // before the body is read
-	handle func(context.Context, caller, *T) (*protocol.Update, error)
+	handle func(context.Context, caller, *T) (*Reply, error)
 }
 
-func (e endpoint[T]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (e endpoint[T, Reply]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	from := caller{addr: netip.MustParseAddrPort(r.RemoteAddr)}
 	update, err := e.answer(w, r, from)
 	if err == nil {
@@ -137,7 +138,7 @@ func (e endpoint[T]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reply(w, refusal.Status, refusal)
 }
 
-func (e endpoint[T]) answer(w http.ResponseWriter, r *http.Request, from caller) (_ *protocol.Update, err error) {
+func (e endpoint[T, Reply]) answer(w http.ResponseWriter, r *http.Request, from caller) (_ *Reply, err error) {
 	ctx, cancel := context.WithTimeout(r.Context(), requestTime)
 	defer cancel()
 	if from.key, err = protocol.Authenticate(r, e.Keys.Exchange); err != nil {

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -99,9 +100,22 @@ func Sign(p Policy, serial uint64, key ed25519.PrivateKey) (*Signed, error) {
 
 // Says reports whether s is a signed copy of p, but for its Revocations.
 func (s *Signed) Says(p Policy) bool {
+	if !slices.Equal(p.Blocklist, s.Blocklist) {
+		return false
+	}
+	if bytes.Equal(p.withoutBlocklist(), s.withoutBlocklist()) { // which spares encoding megabytes, unless a name is not UTF-8
+		return true
+	}
 	p.Revocations = s.Revocations
 	body, err := json.Marshal(p)
 	return err == nil && sha256.Sum256(body) == s.Digest
+}
+
+func (p *Policy) withoutBlocklist() []byte {
+	rest := *p
+	rest.Blocklist, rest.Revocations = nil, Revocations{}
+	body, _ := json.Marshal(rest) // Sign reports any error
+	return body
 }
 
 // Open checks that key has signed b, and then reads it. The result aliases b.

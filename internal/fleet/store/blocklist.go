@@ -34,7 +34,27 @@ func (tx *Tx) Invalid(now time.Time) ([]string, error) {
 }
 
 // bareFingerprints are the entries whose certificates are unknown. So is their expiry, and they stay for ever.
-func (tx *Tx) bareFingerprints() ([]string, error) { return settingOrZero[[]string](tx, blocklistID) }
+// The caller must not change them.
+func (tx *Tx) bareFingerprints() ([]string, error) {
+	seq, err := one[int64](tx, `SELECT seq FROM settings WHERE id = $1`, blocklistID)
+	if err != nil {
+		return nil, err
+	}
+	if last := tx.bare.Load(); last != nil && last.seq == seq {
+		return last.fingerprints, nil
+	}
+	fingerprints, err := settingOrZero[[]string](tx, blocklistID)
+	if err == nil {
+		tx.bare.Store(&bareRow{seq, fingerprints})
+	}
+	return fingerprints, err
+}
+
+// bareRow is their row as it was last decoded. It can have megabytes, and an authority needs it in every write, while other writers wait.
+type bareRow struct {
+	seq          int64
+	fingerprints []string
+}
 
 // Block adds fingerprints to the blocklist. Each entry whose certificate is known goes into its host's row, and leaves the list when that expires.
 func (tx *Tx) Block(fingerprints []string) error {
@@ -43,7 +63,7 @@ func (tx *Tx) Block(fingerprints []string) error {
 		return err
 	}
 	bare := map[string]bool{}
-	for _, f := range append(earlier, fingerprints...) {
+	for _, f := range slices.Concat(earlier, fingerprints) {
 		bare[f] = true
 	}
 	all, err := tx.Hosts()

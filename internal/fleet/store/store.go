@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -41,6 +42,7 @@ type Store struct {
 	streak streak // the writer's
 	// readers have a queue of their own, so that a crowd of them keeps no connection from a writer.
 	readers *semaphore.Weighted
+	bare    atomic.Pointer[bareRow]
 	dialect
 }
 
@@ -215,7 +217,7 @@ func (s *Store) transact(ctx context.Context, options *sql.TxOptions, f func(*Tx
 		return failed(err)
 	}
 	defer tx.Rollback() //nolint:errcheck // it does nothing after a commit
-	if err := f(&Tx{ctx: ctx, sql: tx, silence: silence, dialect: &s.dialect}); err != nil {
+	if err := f(&Tx{ctx: ctx, sql: tx, silence: silence, dialect: &s.dialect, bare: &s.bare}); err != nil {
 		return err
 	}
 	committing = !options.ReadOnly

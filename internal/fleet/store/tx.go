@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"encoding/json"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,8 +16,9 @@ type Tx struct {
 	head      int64
 	latestPut int64
 	*dialect
-	server string         // see dialect.readHead
-	skew   *time.Duration // see clockSkew
+	server string                   // see dialect.readHead
+	skew   *time.Duration           // see clockSkew
+	bare   *atomic.Pointer[bareRow] // the Store's
 	// silence ends the transaction, unless another statement begins in time.
 	silence *time.Timer
 }

@@ -70,9 +70,8 @@ type Dial struct {
 	replaced *Dial
 	// timer makes the next try, and wait ends AwaitingBacklog or Booked.
 	timer, wait *timer.Timer
-	// byRelay says that the peer was on a relay when the dial began, or that the last dial tried one.
-	byRelay bool
-	retry   retryPolicy
+	ownRelays   ownRelayUse
+	retry       retryPolicy
 
 	// attempt has message 1, which host has made. It is nil while Resolving or Preparing.
 	attempt  *handshake.Attempt

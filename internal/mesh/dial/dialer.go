@@ -170,7 +170,9 @@ func (d *Dialer) start(addr netip.Addr, why Purpose, version cert.Version, now m
 func (d *Dialer) add(addr netip.Addr, why Purpose, version cert.Version, now mono.Time) *Dial {
 	dl := &Dial{addr: addr, purpose: why, version: version, began: now, retry: retryPolicy{again: d.failures.has(addr)}, pool: d.pool}
 	dl.timer = d.Timers.New(func(now mono.Time) { d.try(dl, now) })
-	dl.byRelay = d.relayed(addr) || d.failures.triedRelays(addr)
+	if dl.ownRelays = d.failures.ownRelayUse(addr); d.relayed(addr) {
+		dl.ownRelays = wasRelayed
+	}
 	d.byAddr[addr] = dl
 	d.Out.Count.Initiated++
 	return dl
@@ -239,6 +241,7 @@ func (d *Dialer) try(dl *Dial, now mono.Time) {
 		if dl.state == Booked || (dl.retry.queued || dl.retry.resumed) && now.Sub(dl.sent) < queuedGap {
 			return
 		}
+		dl.considerOwnRelays(now)
 		if !dl.sparesCrowd() || dl.attempts%crowdTurns == 0 && now.Sub(dl.sent) >= crowdGap {
 			dl.tried = nil
 			d.spread(dl, now)
@@ -448,7 +451,7 @@ func (d *Dialer) fail(dl *Dial, now mono.Time) {
 	if hostmap.Allow(d.Out.LogLimit, now) {
 		d.Out.Log.Info("Handshake timed out", "addr", dl.addr, "remotes", dl.tried, "error", cmp.Or(dl.lastErr, errNoReply))
 	}
-	d.failures.add(d.status(dl), now)
+	d.failures.add(d.status(dl), dl.ownRelays, now)
 	d.linger(dl, TimedOut, now)
 	d.Plane.Abandon(dl.addr, dl.began, now)
 	dl.release(nil, now)

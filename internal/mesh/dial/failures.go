@@ -23,13 +23,14 @@ type failures struct {
 
 type failure struct {
 	Status
-	until mono.Time
+	ownRelays ownRelayUse
+	until     mono.Time
 }
 
-func (f *failures) add(s Status, now mono.Time) {
+func (f *failures) add(s Status, ownRelays ownRelayUse, now mono.Time) {
 	f.forget(s.Addr)
 	s.Failed = true
-	f.list = append(f.list[max(0, len(f.list)-maxFailures+1):], failure{s, now.Add(failureTime)})
+	f.list = append(f.list[max(0, len(f.list)-maxFailures+1):], failure{s, ownRelays, now.Add(failureTime)})
 	f.expire(now)
 }
 
@@ -37,8 +38,11 @@ func (f *failures) has(addr netip.Addr) bool {
 	return slices.ContainsFunc(f.list, func(old failure) bool { return old.Addr == addr })
 }
 
-func (f *failures) triedRelays(addr netip.Addr) bool {
-	return slices.ContainsFunc(f.list, func(old failure) bool { return old.Addr == addr && len(old.Relays) > 0 })
+func (f *failures) ownRelayUse(addr netip.Addr) ownRelayUse {
+	if i := slices.IndexFunc(f.list, func(old failure) bool { return old.Addr == addr }); i >= 0 {
+		return f.list[i].ownRelays
+	}
+	return notNeeded
 }
 
 func (f *failures) forget(addr netip.Addr) {

@@ -3,6 +3,7 @@ package dial
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"laneway/internal/bound"
 	"laneway/internal/mesh/hostmap"
@@ -10,10 +11,46 @@ import (
 	"laneway/internal/plane"
 )
 
-// RelaysTo returns the relays to dial a host by. One that lists none, yet was on a relay, had dialled us by one of ours.
+// lastResortAfter gives the direct path time for a hole punch at the default punchy.delay, and for the retry behind it.
+const lastResortAfter = 1500 * time.Millisecond
+
+// ownRelayUse is why a dial goes by this host's own relays, if its peer lists none.
+type ownRelayUse uint8
+
+const (
+	notNeeded ownRelayUse = iota
+	// lastResort: the peer has an address, and is silent there. Its own dial to us would take those relays.
+	lastResort
+	// wasRelayed: the peer was on a relay, so it had dialled us by one of them.
+	wasRelayed
+)
+
+// considerOwnRelays precedes each retry. A scan has no address to try, and a host with a queue of callers is only slow.
+func (dl *Dial) considerOwnRelays(now mono.Time) {
+	overdue := dl.retry.again || now.Sub(dl.began) >= lastResortAfter && !dl.sparesCrowd()
+	if overdue && dl.purpose == ForData && len(dl.tried) > 0 && !dl.retry.queued && !dl.retry.resumed && dl.lastErr == nil {
+		dl.ownRelays = max(dl.ownRelays, lastResort)
+	}
+}
+
+// RelaysTo returns the relays to dial a host by.
 func (d *Dialer) RelaysTo(addr netip.Addr) []netip.Addr {
+	known := d.knownRelays(addr)
+	if dl := d.byAddr[addr]; len(known) == 0 && dl != nil && dl.ownRelays == lastResort && !d.needsDirect(addr) {
+		return slices.Clone(d.Self.Config.Relay.Relays)
+	}
+	return known
+}
+
+// needsDirect reports whether a host could not serve this one through a relay.
+func (d *Dialer) needsDirect(addr netip.Addr) bool {
+	return d.discovery.IsLighthouse(addr) || slices.Contains(d.Self.Config.Relay.Relays, addr)
+}
+
+// knownRelays returns those that a host lists or has been reached by.
+func (d *Dialer) knownRelays(addr netip.Addr) []netip.Addr {
 	listed, dl := d.discovery.Relays(addr), d.byAddr[addr]
-	if len(listed) == 0 && (d.relayed(addr) || d.lastWays.relayed(addr) || dl != nil && dl.byRelay) {
+	if len(listed) == 0 && (d.relayed(addr) || d.lastWays.relayed(addr) || dl != nil && dl.ownRelays == wasRelayed) {
 		listed = slices.Clone(d.Self.Config.Relay.Relays)
 	}
 	// A renewal must work wherever the old tunnel does.

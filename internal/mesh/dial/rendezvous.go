@@ -24,7 +24,7 @@ func (d *Dialer) call(dl *Dial, now mono.Time) {
 	case dl.rounds == earlyCall-1 && len(dl.tried) > 1:
 		d.mesh.Call(dl.addr, wire.NeedPunch, now)
 	case dl.attempts < lateCall || dl.attempts%2 == 0:
-	case d.Self.Config.Relay.UseRelays && len(d.RelaysTo(dl.addr)) > 0:
+	case d.Self.Config.Relay.UseRelays && len(d.knownRelays(dl.addr)) > 0:
 		d.mesh.Call(dl.addr, wire.NeedDirect, now)
 	default:
 		d.mesh.Call(dl.addr, wire.NeedTunnel, now)

@@ -148,7 +148,7 @@ func (n *Paths) step(t *hostmap.Tunnel, now mono.Time) {
 	}
 	n.obeyRoutes(t, now)
 	view := compat.View{
-		Counters: t.Counters(), Ports: len(n.Self.Ports), Pairs: func(costly bool) []plane.Path { return n.mesh.Pairs(t, costly) }, Cheaper: n.Self.Cheaper,
+		Counters: t.Counters(), MTU: n.Self.Config.Tun.MTU, Ports: len(n.Self.Ports), Pairs: func(costly bool) []plane.Path { return n.mesh.Pairs(t, costly) }, Cheaper: n.Self.Cheaper,
 		AcceptsRecvErrors: n.Self.Config.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: n.Budget, Cost: n.Self.Links.Cost, Hops: n.Self.Links.Hops,
 		ManySilent: len(n.silent) > hostmap.Few, Crowded: len(n.silent) > hostmap.Few && now.Sub(n.failed) > revalidationRest, DeadPaths: n.failed != 0 && now.Sub(n.failed) < widenAfterFailure,
 	}
