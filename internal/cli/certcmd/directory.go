@@ -43,8 +43,8 @@ func (d Directory) OpenCA() (*pki.Signer, error) {
 	return openAuthority(d.Cmd, d.File("ca.crt"), d.File("ca.key"))
 }
 
-// Stamp returns a text that changes with any file that Records reads.
-func (d Directory) Stamp() (string, error) {
+// inputs names the files that a fleet reads.
+func (d Directory) inputs() ([]string, error) {
 	entries, err := os.ReadDir(d.Path)
 	names := nestedFiles(d.Path)
 	for _, entry := range entries {
@@ -52,6 +52,18 @@ func (d Directory) Stamp() (string, error) {
 			names = append(names, name)
 		}
 	}
+	return names, err
+}
+
+// ShareWithOwner lets the authority's user read what root has put in the directory with another tool.
+func (d Directory) ShareWithOwner() error {
+	names, err := d.inputs()
+	return errors.Join(err, safefile.GiveToDirOwner(d.Path, names))
+}
+
+// Stamp returns a text that changes with any file that Records reads.
+func (d Directory) Stamp() (string, error) {
+	names, err := d.inputs()
 	const reading = 2 // raised when an import comes to other conclusions, so that each directory is read again
 	sum := sha256.New()
 	fmt.Fprintln(sum, reading)

@@ -1,20 +1,26 @@
 package certcmd
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
-	"os"
+	"maps"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/cli/safefile"
+	"laneway/internal/config"
+	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
 )
 
-// listedCAsFile has the fingerprint of each CA of others that this directory has ever listed. Another authority's copy
-// may never have had one, so only that tells a CA which has been taken out.
-const listedCAsFile = "other-cas.seen"
+// listedCAsFile has, by fingerprint, each CA of others that this directory has ever listed, with the time at which it was taken out, or
+// the zero time. Another authority's copy may never have had one, and a backup may lack one that has been trusted again since.
+const listedCAsFile = "other-cas.json"
 
 // TrustedCAs returns those that the directory's files list, its own among them.
 func (d Directory) TrustedCAs() (cas []cert.Certificate, err error) {
@@ -33,28 +39,40 @@ func (d Directory) TrustedCAs() (cas []cert.Certificate, err error) {
 	return cas, nil
 }
 
-// TakenOut returns the fingerprints of those of some CAs that the directory has listed, and lists no longer. It notes the ones that it does.
-func (d Directory) TakenOut(cas []cert.Certificate) (fingerprints []string, err error) {
+// TakenOut says when each CA that the directory has listed was first missed. It notes what has changed since the last call.
+func (d Directory) TakenOut(trust *store.Trust, now time.Time) (policy.Drops, error) {
+	notes, path := policy.Drops{}, d.File(listedCAsFile)
+	text, err := config.ReadFile(path) // before the lists, or a CA that is being put back could pass for taken out
+	if err == nil {
+		if err := json.Unmarshal(text, &notes); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	listed, err := d.TrustedCAs()
 	if err != nil {
 		return nil, err
 	}
-	once, err := os.ReadFile(d.File(listedCAsFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	var unnoted []byte
-	for _, ca := range cas {
-		fingerprint := pki.Fingerprint(ca)
-		switch is, was := pki.Among(listed, ca), strings.Contains(string(once), fingerprint); {
-		case is && !was:
-			unnoted = append(unnoted, fingerprint+"\n"...)
-		case was && !is:
-			fingerprints = append(fingerprints, fingerprint)
+	next := policy.Drops{}
+	for fingerprint, at := range notes {
+		if next[fingerprint] = at; at.IsZero() {
+			next[fingerprint] = store.Later(now, trust.Added(fingerprint))
 		}
 	}
-	if err = addToLedger(d.File(listedCAsFile), unnoted); errors.Is(err, fs.ErrExist) { // another command has just noted the same
-		err = nil
+	drops := maps.Clone(next)
+	for _, ca := range listed {
+		if fingerprint := pki.Fingerprint(ca); pki.Among(trust.Foreign(), ca) {
+			next[fingerprint] = time.Time{}
+			delete(drops, fingerprint)
+		}
 	}
-	return fingerprints, err
+	if maps.EqualFunc(next, notes, time.Time.Equal) {
+		return drops, nil
+	}
+	text, _ = json.Marshal(next) // it holds nothing that could fail
+	if err = create(path, text); errors.Is(err, fs.ErrExist) {
+		err = safefile.Replace(path, text)
+	}
+	return drops, err
 }

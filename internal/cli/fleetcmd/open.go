@@ -152,7 +152,10 @@ func (f *fleet) keys() (*keyring.Keyring, *pki.Signer, error) {
 }
 
 // importDirectory tells the database of what other tools have changed in the directory.
-func (f *fleet) importDirectory() error { return errors.Join(f.importRecords(), f.dropUnlistedCAs()) }
+func (f *fleet) importDirectory() error {
+	_, err := f.dropUnlistedCAs()
+	return errors.Join(err, f.ShareWithOwner(), f.importRecords())
+}
 
 func (f *fleet) importRecords() error {
 	stamp, err := f.Stamp()

@@ -1,6 +1,7 @@
 package fleetcmd
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/slackhq/nebula/cert"
@@ -22,6 +23,14 @@ A CA that is taken out of those files is dropped without this command. One that 
 so that an old copy of the directory brings none back.`,
 		Args: cobra.NoArgs,
 		RunE: onFleet(func(f *fleet, _ []string) error {
+			dropped, err := f.dropUnlistedCAs() // which cannot wait for a lighthouse
+			f.sayDropped(dropped)
+			if err := errors.Join(err, f.ShareWithOwner()); err != nil {
+				return err
+			}
+			if err := f.AwaitSigning(f.ctx); err != nil { // or a ledger could still bring another CA
+				return err
+			}
 			add, drop, err := f.compareCAs()
 			if err != nil {
 				return err
@@ -33,14 +42,18 @@ so that an old copy of the directory brings none back.`,
 			for _, ca := range add {
 				f.say("The CA %q is trusted.", ca.Name())
 			}
-			for _, fingerprint := range drop {
-				f.say("The CA %s is dropped.", fingerprint)
-			}
-			if err := f.dropUnlistedCAs(); err != nil { // which notes the new ones
+			f.sayDropped(drop)
+			if _, err := f.dropUnlistedCAs(); err != nil { // which notes the new ones
 				return err
 			}
 			return f.publish(head)
 		}),
+	}
+}
+
+func (f *fleet) sayDropped(fingerprints []string) {
+	for _, fingerprint := range fingerprints {
+		f.say("The CA %s is dropped.", fingerprint)
 	}
 }
 
@@ -59,16 +72,21 @@ func (f *fleet) compareCAs() (untrusted []cert.Certificate, unlisted []string, e
 	return slices.DeleteFunc(listed, func(ca cert.Certificate) bool { return trust.Has(pki.Fingerprint(ca)) }), unlisted, err
 }
 
-func (f *fleet) dropUnlistedCAs() error {
+// dropUnlistedCAs returns the fingerprints of those that it has dropped.
+func (f *fleet) dropUnlistedCAs() ([]string, error) {
 	trust, err := store.Read(f.ctx, f.Store, (*store.Tx).Trust)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	gone, err := f.TakenOut(trust.Foreign())
+	drops, unnoted := f.TakenOut(trust, f.Now())
+	gone := trust.Outdated(drops)
 	if len(gone) == 0 {
-		return err
+		return nil, unnoted
 	}
-	return f.DropOtherCAs(f.ctx, gone)
+	if err := f.DropOtherCAs(f.ctx, drops); err != nil {
+		return nil, err
+	}
+	return gone, unnoted
 }
 
 // directoryProblems returns what the database cannot tell of itself. unread is the error of importDirectory.

@@ -1,8 +1,13 @@
 package fleetcmd
 
 import (
+	"errors"
 	"os"
 	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/pki"
 )
 
 func TestAnotherCAIsDroppedWithItsFileAndComesBackOnlyByACommand(t *testing.T) {
@@ -68,5 +73,66 @@ func TestAnOldPolicyDropsNoCAThatWasTrustedAgain(t *testing.T) {
 	laptop.start()
 	if r.add("later"); len(r.policy().Trusted) != 2 {
 		t.Error("the CA is dropped")
+	}
+}
+
+func TestARestoreDropsNoCAThatWasTrustedAgain(t *testing.T) {
+	t.Parallel()
+	r, ca := newRig(t), read(t, newRig(t).file("ca.crt"))
+	write(t, r.file("other-cas.pem"), ca)
+	r.serve().lighthouse()
+	r.run("status")
+	r.put("other-cas.pem", "# none now\n")
+	backup := r.backUp()
+	r.put("other-cas.pem", ca)
+	r.run("trust")
+	r.restore(backup).serve().add("caught-up")
+	if wantText(t, r.run("status"), "laneway fleet trust"); len(r.policy().Trusted) != 2 {
+		t.Error("the CA is dropped")
+	}
+	r.put("other-cas.pem", ca)
+	if r.put("other-cas.pem", "# none now\n"); len(r.policy().Trusted) != 1 {
+		t.Error("the restored directory cannot drop the CA")
+	}
+}
+
+func TestACAIsDroppedWhileALighthouseIsDown(t *testing.T) {
+	t.Parallel()
+	r, partner, later := newRig(t), newRig(t), read(t, newRig(t).file("ca.crt"))
+	ca, guest := read(t, partner.file("ca.crt")), certIn(t, read(t, partner.file("north.crt")))
+	write(t, r.file("other-cas.pem"), ca)
+	north, south := r.serve().twoLighthouses()
+	north.stop()
+	backup := r.backUp()
+	write(t, r.file("other-cas.pem"), ca+later)
+	r.run("trust") // which only south stores
+	south.stop()
+	r.restore(backup).serve()
+	north.launch()
+	r.put("other-cas.pem", "# none now\n")
+	north.await("refusing the partner's host", func() bool { return !north.admits(guest) })
+	south.launch()
+	r.add("caught-up")
+	if trusted := r.policy().Trusted; len(trusted) != 2 || !pki.Among(trusted, certIn(t, later)) {
+		t.Errorf("the fleet trusts %v", trusted)
+	}
+}
+
+func TestRootLetsTheAuthorityReadWhatItHasPutInTheDirectory(t *testing.T) {
+	t.Parallel()
+	const authority = 54321
+	r := newRig(t).serve()
+	check(t, os.Chown(r.dir, authority, authority))
+	linked, shared := write(t, r.newHost().file("linked"), ""), write(t, r.newHost().file("shared"), "")
+	check(t, errors.Join(os.Symlink(linked, r.file("linked.txt")), os.Link(shared, r.file("shared.txt")), os.Mkdir(r.file("hosts"), 0o755)))
+	for name, command := range map[string]string{"other-cas.pem": "trust", "blocklist.yml": "status", "hosts/nas.crt": "token"} {
+		write(t, r.file(name), "pki: {blocklist: []}\n")
+		r.run(command)
+		for path, owner := range map[string]uint32{r.file(name): authority, linked: 0, shared: 0} {
+			var file unix.Stat_t
+			if check(t, unix.Stat(path, &file)); file.Uid != owner {
+				t.Errorf("after %s, %s belongs to %d", command, path, file.Uid)
+			}
+		}
 	}
 }

@@ -54,6 +54,35 @@ func CreateForDirOwner(path string, data []byte) error {
 	})
 }
 
+// GiveToDirOwner has root give to the user who owns a directory those of the named files below it that only root can read.
+// That user can make links there, so it leaves alone whatever is also outside the directory.
+func GiveToDirOwner(dir string, names []string) (failed error) {
+	var owner unix.Stat_t
+	if err := unix.Stat(dir, &owner); err != nil {
+		return &fs.PathError{Op: "stat", Path: dir, Err: err}
+	}
+	if os.Geteuid() != 0 || owner.Uid == 0 {
+		return nil
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for _, name := range names {
+		f, err := root.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK, 0)
+		if err != nil { // it has gone, or leads outside
+			continue
+		}
+		var st unix.Stat_t
+		if unix.Fstat(int(f.Fd()), &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG && st.Nlink == 1 && st.Uid == 0 && st.Mode&unix.S_IROTH == 0 {
+			failed = errors.Join(failed, f.Chown(int(owner.Uid), -1))
+		}
+		f.Close()
+	}
+	return failed
+}
+
 func renameToNew(temp, path string) error {
 	err := unix.Renameat2(unix.AT_FDCWD, temp, unix.AT_FDCWD, path, unix.RENAME_NOREPLACE)
 	if errors.Is(err, unix.EINVAL) { // NFS lacks that flag, and FAT lacks links

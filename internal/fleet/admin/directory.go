@@ -97,32 +97,31 @@ func writeFirstRules(tx *store.Tx, rules *policy.Rules) error {
 	return nil
 }
 
-// DropOtherCAs ends the trust in some CAs of others. It does nothing to a database that has yet to catch up, whose list would then outrank a later one.
-func (a Admin) DropOtherCAs(ctx context.Context, fingerprints []string) error {
-	err := a.Store.Update(ctx, func(tx *store.Tx) error {
-		if err := CheckCaughtUp(tx); err != nil {
+// DropOtherCAs ends the trust in the CAs of others that have not been added since their drop. It need not wait for the database
+// to catch up: a drop outlasts any merge, and with Changed as it was, this list of CAs outranks no later one.
+func (a Admin) DropOtherCAs(ctx context.Context, drops policy.Drops) error {
+	return a.Store.Update(ctx, func(tx *store.Tx) error {
+		trust, err := tx.Trust()
+		if err != nil {
 			return err
 		}
-		return a.changeOtherCAs(tx, nil, fingerprints)
+		for _, fingerprint := range trust.Outdated(drops) {
+			trust.Drop([]string{fingerprint}, drops[fingerprint])
+		}
+		return tx.PutTrust(trust)
 	})
-	if isDelay(err) {
-		return nil
-	}
-	return err
 }
 
 // ChangeOtherCAs trusts some CAs of others, and drops some.
 func (a Admin) ChangeOtherCAs(ctx context.Context, add []cert.Certificate, drop []string) (head int64, err error) {
-	return a.Grant(ctx, func(tx *store.Tx) error { return a.changeOtherCAs(tx, add, drop) })
-}
-
-func (a Admin) changeOtherCAs(tx *store.Tx, add []cert.Certificate, drop []string) error {
-	trust, err := tx.Trust()
-	if err != nil {
-		return err
-	}
-	trust.AddForeign(add, a.Now())
-	trust.Drop(drop, a.Now())
-	trust.Changed = a.later(trust.Changed)
-	return tx.PutTrust(trust)
+	return a.Grant(ctx, func(tx *store.Tx) error {
+		trust, err := tx.Trust()
+		if err != nil {
+			return err
+		}
+		trust.AddForeign(add, a.Now())
+		trust.Drop(drop, a.Now())
+		trust.Changed = a.later(trust.Changed)
+		return tx.PutTrust(trust)
+	})
 }

@@ -113,6 +113,28 @@ func (t *Trust) Foreign() (cas []cert.Certificate) {
 	return cas
 }
 
+// Added returns when a foreign CA came to be trusted, or the zero time if it is not.
+func (t *Trust) Added(fingerprint string) time.Time {
+	if i := slices.IndexFunc(t.CAs, func(ca CA) bool { return ca.Fingerprint == fingerprint }); i >= 0 {
+		return t.CAs[i].Added
+	}
+	return time.Time{}
+}
+
+// Outdated returns the foreign CAs that were added before the time of their drop.
+func (t *Trust) Outdated(drops policy.Drops) (fingerprints []string) {
+	for _, ca := range t.CAs {
+		if ca.endedBy(drops) {
+			fingerprints = append(fingerprints, ca.Fingerprint)
+		}
+	}
+	return fingerprints
+}
+
+func (ca *CA) endedBy(drops policy.Drops) bool {
+	return ca.State == CAForeign && drops[ca.Fingerprint].After(ca.Added)
+}
+
 // AddForeign trusts those of some CAs that are not among the fleet's already.
 func (t *Trust) AddForeign(cas []cert.Certificate, now time.Time) {
 	for _, ca := range cas {
@@ -136,7 +158,7 @@ func (t *Trust) Drop(fingerprints []string, now time.Time) {
 
 // mergeDrops spares a CA that has been added since.
 func (t *Trust) mergeDrops(drops policy.Drops) {
-	t.CAs = slices.DeleteFunc(t.CAs, func(ca CA) bool { return ca.State == CAForeign && drops[ca.Fingerprint].After(ca.Added) })
+	t.CAs = slices.DeleteFunc(t.CAs, func(ca CA) bool { return ca.endedBy(drops) })
 	t.Dropped = maps.Collect(maps.All(t.Dropped)) // not nil
 	for fingerprint, at := range drops {
 		if !t.Has(fingerprint) && at.After(t.Dropped[fingerprint]) {
