@@ -56,6 +56,13 @@ const (
 // suspectLong is how many long datagrams a path is taken to have lost, if it takes the place of a narrow one.
 const suspectLong = 3
 
+// A path that loses 10% answers vettingTests in a row once in 100,000 tries. vettingTime lets a move precede TCP's third retry.
+const (
+	vettingTests = 110
+	vettingGap   = 3 * time.Millisecond
+	vettingTime  = 600 * time.Millisecond
+)
+
 // clearingData is how many datagrams, of both directions, make one gap in the peer's a fair loss.
 const clearingData = 2 / path.FairLoss
 

@@ -33,6 +33,8 @@ type gaps struct {
 	awaitFull bool
 	// outgrow, unless 0, is a length that passes while others may not, so that only a greater one counts as long.
 	outgrow int
+	// vetting keeps plain loss from passing for that.
+	vetting vetting
 	// lastUnfair is when a reading last had more gaps than chance explains, and lossBegan when one last had the first in a long time.
 	lastUnfair, lossBegan mono.Time
 	// carried is Counters.Datagrams as of struck. dormant says that this is too long ago to be worth any tests.
@@ -43,6 +45,15 @@ type gaps struct {
 	// moved says that the next reading will see the losses of a move, which are no evidence against the new path.
 	moved bool
 }
+
+// vetting is a run of tests. Loss that takes none of them has spared short datagrams, and not by chance.
+type vetting struct {
+	// began is 0 unless one is under way. sent and lost are the prober's counts as of then.
+	began      mono.Time
+	sent, lost uint64
+}
+
+func (t vetting) underWay() bool { return t.began != 0 }
 
 // read takes the counters about once an Interval, and returns when it is next due.
 func (w *Monitor) read(v View, now mono.Time) mono.Time {
@@ -92,8 +103,9 @@ func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 		g.lossBegan = now
 	}
 	if unfair {
-		g.suspectLength(v, w.prober.lastLost, now)
+		g.suspectLength(v, &w.prober, now)
 	}
+	g.vet(&w.prober, now)
 	longCame := g.showsWidth(v, lost, now)
 	if longCame {
 		g.lastLong, lost = now, min(lost, 1) // the loss may have followed it
@@ -118,7 +130,8 @@ func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 		w.prober.ledger.LostLong(&g.back, lost, now)
 		g.struck, g.carried, g.dormant = now, v.Datagrams, false
 	}
-	if g.back.State(now) == path.Failed {
+	if g.back.State(now) == path.Failed && !g.vetting.underWay() {
+		g.back.Fail(path.Narrow, now) // narrowBack compares the two times
 		g.back.Reset()
 		w.current.Fail(path.Narrow, now)
 	}
@@ -139,26 +152,40 @@ func (g *gaps) age(v View, relayed bool, now mono.Time) {
 
 func (g *gaps) clear() {
 	g.back.Reset()
-	g.outgrow = 0
+	g.outgrow, g.vetting = 0, vetting{}
+}
+
+// vet ends the vetting, once a test is lost or enough are not.
+func (g *gaps) vet(pr *prober, now mono.Time) {
+	switch t := g.vetting; {
+	case !t.underWay():
+	case pr.lost != t.lost:
+		g.clear()
+	case pr.sent-t.sent >= vettingTests || now.Sub(t.began) >= vettingTime:
+		g.vetting = vetting{}
+	}
 }
 
 func (g *gaps) lossless(now mono.Time) bool { return g.lastGap == 0 || now.Sub(g.lastGap) > memory }
 
 // watchful reports whether the next gap is looked for, as it may show the way back to be narrow.
-func (g *gaps) watchful() bool { return g.back.LosingLong() && !g.dormant }
+func (g *gaps) watchful() bool { return g.back.LosingLong() && !g.dormant || g.vetting.underWay() }
 
 // suspectLength takes a reading with many gaps. If they come out of the blue, or go on, and yet spare the tests, they may be
 // datagrams that are longer than those which arrive.
-func (g *gaps) suspectLength(v View, testLost, now mono.Time) {
+func (g *gaps) suspectLength(v View, pr *prober, now mono.Time) {
 	sudden, lasting := g.lossBegan >= g.read, g.lastUnfair == g.read
 	g.lastUnfair = now
 	switch {
-	case testLost != 0 && now.Sub(testLost) < lightInterval:
+	case pr.lastLost != 0 && now.Sub(pr.lastLost) < lightInterval:
 		g.outgrow = 0
 	case !sudden && !lasting:
 	case v.FullCame == g.last.FullCame:
 		g.awaitFull, g.outgrow = true, 0
 	case !fillsMTU(v.LongestCame, v.MTU):
+		if g.outgrow == 0 {
+			g.vetting = vetting{began: now, sent: pr.sent, lost: pr.lost}
+		}
 		g.outgrow = v.LongestCame
 	}
 }

@@ -54,6 +54,8 @@ func (w *Monitor) test(v View, now mono.Time) mono.Time {
 	case t.unanswered >= len(w.prober.labels):
 	case w.pace.fast:
 		due = t.last.Add(path.Granularity)
+	case w.gaps.vetting.underWay() && !v.ManySilent:
+		due = t.last.Add(vettingGap)
 	// With no data, a verdict on loss can wait, and the peer may be overloaded.
 	case w.current.LossSuspected() && flowing(v, lightInterval, now):
 		// Where every path loses some, a verdict takes long, and seldom helps.

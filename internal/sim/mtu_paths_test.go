@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/knownbug"
+	"laneway/internal/path"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -336,4 +337,22 @@ func TestBurstsLeaveSevenNarrowPaths(t *testing.T) {
 		}
 		s.check(overdue(bursts))
 	}
+}
+
+// A stream just short of the MTU cannot show the path to be wide, but its loss takes tests too.
+func TestPlainLossOfAShorterStreamIsNotTakenForANarrowPath(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.introduce(a, b)
+		flow := s.AddFlow(b, a, 3*ms, 1200)
+		for range 10 {
+			s.run(11 * second)
+			lossy := &s.Net.Links[flow.Link]
+			lossy.Loss = 0.1
+			s.run(promise)
+			lossy.Loss = 0
+			for _, move := range a.Peer(b).Moves {
+				s.want(move.Reason != string(path.Narrow), "a move was %+v", move)
+			}
+		}
+	})
 }

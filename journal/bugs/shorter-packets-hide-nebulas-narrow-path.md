@@ -24,3 +24,16 @@ By arithmetic, one reading alone would move a stream that loses 2% about once a 
 
 **Tests.** `TestNebulaLeavesAPathThatNarrowsBesideShorterPackets`, `TestNebulaLeavesAPathThatWasNarrowBeforeItsTransferBegan`, `TestNebulaLeavesAPathThatNarrowsSoonAfterALoss`,
 `TestRelayedPairLeavesAFaultyPathToItsRelay/narrow_for_frames` and `TestTransfersThatEndBesideALossyStreamMoveNothing`. `TestNebulaLeavesANarrowPathThatDropsFewOfItsDatagrams` is an expected failure.
+
+## A regression of that fix: plain loss passed for a narrow path
+
+**Found by** CI: `TestNebulaPeerIsLedOffALossyPath`, seed 202953846. A stream of 1,200 bytes lost 10%, and the tunnel moved for "the path lost long packets". Such a move does not check the new path for loss.
+
+**Cause.** "No test lost" was judged on the dozen or so tests of two readings, which a loss of 10% spares one time in four. The simulation met it in 40 seeds of 40, with ten faults each.
+
+**Fix** (`vetting` in `compat/counters.go`). The verdict waits for 110 tests, 3 ms apart, or for 600 ms. One lost test drops the evidence. None of 200 seeds now fails.
+A first version left narrow paths no more, as `narrowBack` knows its verdict by two times being equal, and the verdict now came later.
+
+**Cost.** Up to 110 tests when a stream of 900 to 1,270 bytes suddenly has gaps, and a verdict up to 0.3 s later. Beyond a round trip of 30 ms fewer tests fit, so the reason can still be wrong.
+
+**Test.** `TestPlainLossOfAShorterStreamIsNotTakenForANarrowPath`.
