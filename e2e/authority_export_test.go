@@ -14,11 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/slackhq/nebula/cert"
+
 	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
+	"laneway/internal/pki"
 )
 
 // runNebula starts a release of Nebula on the host's own files and its exported one.
@@ -170,6 +173,48 @@ func TestANebulaThatWouldMisreadAGatewaysRulesRefusesThem(t *testing.T) {
 			_, err = gate.Run(t.Context(), nebula, "-test", "-config", gate.dir)
 			check(t, err)
 		})
+	}
+}
+
+func TestEachNebulaTakesTheCAsOfAnExportThatItCanRead(t *testing.T) {
+	t.Parallel()
+	f := newManagedFleet(t, lab.Options{}, "--cert-version", "1")
+	host, others := f.addSigned("host", false), []cert.Certificate{}
+	for _, kind := range [][]string{{"2", "25519"}, {"1", "P256"}} {
+		path := host.file("ca" + kind[0])
+		_, err := host.Run(t.Context(), f.binary, "cert", "ca", "--name", "other", "--version", kind[0], "--curve", kind[1], "--out-crt", path+".crt", "--out-key", path+".key")
+		check(t, err)
+		cas, err := pki.ReadCerts(path + ".crt")
+		check(t, err)
+		others = append(others, cas...)
+	}
+	check(t, os.WriteFile(filepath.Join(f.dir, "other-cas.pem"), []byte(pki.EncodeCerts(others...)), 0o600))
+	f.run("trust")
+	host.write("log.yml", "logging: {level: debug}") // which lists the trusted CAs
+	for _, args := range [][]string{{"export"}, {"export", "host"}} {
+		host.write("fleet.yml", f.run(args...))
+		for _, version := range append(binaries.Versions(), "1.8.2") {
+			out, err := host.Run(t.Context(), software(t, version).Binary, "-test", "-config", host.dir)
+			if err != nil || !slices.Contains(append(before19, "1.9.5"), version) && !strings.Contains(out, pki.Fingerprint(others[0])) {
+				t.Errorf("%s with %q: %v\n%s", version, args, err, out)
+			}
+		}
+	}
+}
+
+func TestMembersHaveOneBlocklistDigestWhateverTheirOwnLists(t *testing.T) {
+	t.Parallel()
+	f := newManagedFleet(t, lab.Options{})
+	picky, plain, lost := f.add("picky"), f.add("plain"), f.add("lost")
+	f.awaitOnline(picky, plain, lost)
+	before := plain.status().Host
+	picky.write("own.yml", "pki: {blocklist: ["+strings.Repeat("ab", 32)+"]}")
+	picky.reload()
+	f.run("revoke", "lost")
+	picky.awaitSerial(f.status().Serial)
+	plain.awaitSerial(f.status().Serial)
+	if a, b := picky.status().Host, plain.status().Host; a.BlocklistDigest != b.BlocklistDigest || a.BlocklistEntries != b.BlocklistEntries || a.BlocklistDigest == before.BlocklistDigest {
+		t.Errorf("one has %d entries and %s, and the other %d and %s", a.BlocklistEntries, a.BlocklistDigest, b.BlocklistEntries, b.BlocklistDigest)
 	}
 }
 

@@ -11,10 +11,7 @@ So the tree went back to c63caf53, with only [one later fix](bugs/nebulas-thread
 
 The testers were models, and showed each on real daemons.
 
-- An export with no first comment keeps its rules after a join.
-- After a rollback, Nebula admits the renewal of a peer on the host's own blocklist, and `nebula.yml` overrides the export.
-- `export` can give a replaced key's certificate. With no name it can stop 1.6.1, and a saved export defeats its guard.
 - A restore can forget a running ephemeral host. With `--trust-database` it can lose a group. A failed `fleet groups` still cuts the host off.
-- An expired host never learns that the authority has moved. An adopted host's expired blocklist entry raises `LanewayMissedPush`.
+- An expired host never learns that the authority has moved.
 - A lighthouse that has just started fails musl's search list, and denies the name of a host that renewed meanwhile.
 - Opening a Nebula's NAT reports an address that `local_allow_list` forbids, and misses NATs on 100.64/10. An idle Nebula's path is not watched after an outage.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -16,6 +17,8 @@ const (
 	NeedsNebula19 = "the rules that 'laneway fleet export' wrote for this gateway need Nebula 1.9 or later"
 	// ReplacesKey is a map in pki. It makes the ca or cert beside it a stand-in for the host's own, while that has the CredentialDigest given.
 	ReplacesKey = "x-replaces"
+	// exportedRuleKey is in each exported rule, and so stays with it in whatever file a tool merges it into.
+	exportedRuleKey = "x-from-export"
 )
 
 func localRange(v value) (netip.Prefix, error) {
@@ -65,6 +68,28 @@ func (b *treeBuilder) dropNebulasBlocklist(file *node) {
 	}
 }
 
+// dropExportedRules leaves the shared rules to the policy, if there is one. An export's would keep a port open that it has closed.
+func (f *File) dropExportedRules() {
+	if !f.isSet("fleet.policy") {
+		return
+	}
+	for _, key := range []string{"firewall.inbound", "firewall.outbound"} {
+		if list, ok := f.found[key]; ok {
+			list.items = slices.DeleteFunc(list.items, func(rule *node) bool { return rule.fields[exportedRuleKey] != nil })
+		}
+	}
+}
+
+// noteCredentials is given each file in turn.
+func (f *File) noteCredentials(file *node) {
+	pki := file.fields["pki"]
+	if name, err := filepath.Rel(f.path, file.file); err == nil && name != "." && pki != nil && (isGiven(pki.fields["ca"]) || isGiven(pki.fields["cert"])) {
+		f.LastCredentials = name
+	}
+}
+
+func isGiven(n *node) bool { return n != nil && !n.isNull() && !n.isZero() }
+
 // ownCredentials has the last pki.ca and pki.cert that were no stand-ins, by name.
 type ownCredentials map[string]*node
 
@@ -76,7 +101,7 @@ func (own ownCredentials) overrule(r *report, file *node) {
 	}
 	for _, name := range []string{"ca", "cert"} {
 		switch given, replaces := pki.fields[name], pki.fields[ReplacesKey]; {
-		case given == nil || given.isNull() || given.isZero():
+		case !isGiven(given):
 		case replaces == nil || replaces.fields[name] == nil:
 			own[name] = given
 		case own[name] != nil:

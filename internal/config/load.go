@@ -12,6 +12,8 @@ type File struct {
 	Config     *Config
 	Warnings   []Problem // in file order
 	Blocklists FolderBlocklists
+	// LastCredentials is the file whose pki.ca or pki.cert wins in Nebula, relative to the directory. It is empty if there is no directory.
+	LastCredentials string
 
 	path   string
 	found  map[string]value
@@ -84,12 +86,14 @@ func load(r *report, path string, sources []source) (*File, error) {
 // read merges the sources and reads each key. Only YAML that does not parse is its error: other mistakes go to r.
 func read(r *report, path string, sources []source) (*File, error) {
 	builder, own := treeBuilder{report: r}, ownCredentials{}
+	f := &File{Config: Default(), path: path, found: map[string]value{}}
 	var root *node
 	for _, s := range sources {
 		tree, err := builder.parse(s.name, s.data)
 		if err != nil {
 			return nil, err
 		}
+		f.noteCredentials(tree)
 		own.overrule(r, tree)
 		builder.dropNebulasBlocklist(tree)
 		if root != nil {
@@ -98,8 +102,8 @@ func read(r *report, path string, sources []source) (*File, error) {
 		root = tree
 	}
 
-	f := &File{Config: Default(), path: path, found: map[string]value{}}
 	known().collect(value{node: root, report: r}, f.found)
+	f.dropExportedRules()
 	old := legacy{udpOffloads: true, tunOffloads: true}
 	for _, s := range append(settings(f.Config), old.settings()...) {
 		if v, ok := f.found[s.key]; ok {

@@ -41,21 +41,22 @@ type follower struct {
 
 // agentBasis is what an agent reads only as it starts.
 type agentBasis struct {
-	fleet policy.Key
-	key   string
-	mark  uint32
-	dir   statedir.Dir
-	own   string // which it would otherwise report only after its open request, too late for an export
+	fleet  policy.Key
+	key    string
+	mark   uint32
+	dir    statedir.Dir
+	own    string // which it would otherwise report only after its open request, too late for an export
+	barred string // the digest of its own blocklist, for the same reason
 }
 
 func basisOf(c *inForce) agentBasis {
 	if c.member == nil {
 		return agentBasis{}
 	}
-	return agentBasis{c.member.state.Policy.Key, string(c.id.PublicKey()), c.cfg.Listen.SoMark, c.member.dir, fmt.Sprint(c.member.describeOwn())}
+	return agentBasis{c.member.state.Policy.Key, string(c.id.PublicKey()), c.cfg.Listen.SoMark, c.member.dir, fmt.Sprint(c.member.describeOwn()), config.Digest(c.member.own.PKI.Blocklist...)}
 }
 
-func (m *membership) describeOwn() *policy.Own { return m.state.Policy.OwnOf(m.own, m.material.CAs) }
+func (m *membership) describeOwn() *policy.Own { return m.state.Policy.OwnOf(m.file, m.material.CAs) }
 
 func newFollower(b *backend) *follower {
 	return &follower{settings: b.settings, version: b.version, snapshot: b.snapshot}

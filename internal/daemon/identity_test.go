@@ -26,7 +26,7 @@ func TestAnotherSitesCADoesNotHideTheEndOfOurs(t *testing.T) {
 		end := pkitest.NotAfter.AddDate(0, 0, -daysBeforeCA)
 		m := pkitest.NewCA("own").Issue(pkitest.Host{Name: "a", Networks: []string{"10.0.0.1/24"}, NotAfter: end})
 		m.CAs = append(m.CAs, lasting)
-		s := api.Status{Host: describeIdentity(pkitest.Identity(m))}
+		s := api.Status{Host: describeIdentity(pkitest.Identity(m), nil)}
 		s.Host.Time = end.AddDate(0, 0, -1)
 		problems := doctor.Problems(&s)
 		told := slices.ContainsFunc(problems, func(f api.Finding) bool { return strings.Contains(f.Fix, "its CA ends too") })

@@ -131,7 +131,7 @@ func Test(path string, strict bool, out io.Writer) error {
 	if l.member != nil {
 		report += fmt.Sprintf("# The fleet's policy %d adds to this: see 'laneway fleet policy' at its authority.\n", l.member.state.Policy.Serial)
 	}
-	trust := l.id.Trust()
+	trust := l.member.trust(l.id)
 	report += fmt.Sprintf("# Digests: blocklist %s, authorities %s\n", trust.BlocklistDigest, trust.AuthoritiesDigest)
 	_, err = fmt.Fprintf(out, "%s# The configuration is valid, for %s at %s.\n", report, logging.Escape(l.id.Name()), l.id.Networks()[0])
 	return err

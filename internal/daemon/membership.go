@@ -22,6 +22,7 @@ import (
 type membership struct {
 	state    *agent.State
 	own      *config.Config
+	file     *config.File // which has that
 	material pki.Material
 	dir      statedir.Dir
 	gate     *agent.Gate // the same for as long as the host follows one fleet
@@ -69,7 +70,7 @@ func (l *loaded) readFleet(path string, m pki.Material, before memory) error {
 	if state, err = state.Recall(recallFrom); err != nil {
 		l.warnings = append(l.warnings, "the fleet's last policy and certificate are forgotten: "+err.Error())
 	}
-	l.member = &membership{state: state.Keep(before.fleet), own: cfg, material: m, dir: dir, seen: &cmp.Or(before.history, new(history)).Certs}
+	l.member = &membership{state: state.Keep(before.fleet), own: cfg, file: l.file, material: m, dir: dir, seen: &cmp.Or(before.history, new(history)).Certs}
 	l.member.gate = before.gateFor(l.member.state)
 	return nil
 }
@@ -101,6 +102,15 @@ func (m *membership) apply(cfg *config.Config, material pki.Material) (*config.C
 	guard := newRenewalGuard(cfg.PKI.Blocklist, m.state, m.seen)
 	material.Admit, material.Blocked = func(p *pki.Peer) error { return cmp.Or(guard.admit(p), m.gate.Admit(p)) }, guard.blocked
 	return m.state.Apply(cfg, material)
+}
+
+// trust is for comparing hosts. A member's own blocklist is left out, since no push would make that like the others'. m may be nil.
+func (m *membership) trust(id *pki.Identity) pki.Trust {
+	t := id.Trust()
+	if m != nil {
+		t.BlocklistDigest, t.BlocklistEntries = m.state.Policy.BlocklistDigest, len(m.state.Policy.Blocklist)
+	}
+	return t
 }
 
 // loadToStart is load for a new process. A member first renews a certificate that has ended.

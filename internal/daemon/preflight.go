@@ -20,7 +20,7 @@ func Preflight(ctx context.Context, path string) ([]api.Finding, error) {
 	if err != nil {
 		return nil, l.file.Problem("listen.host", "%v", err)
 	}
-	plan := doctor.Plan{Host: describeIdentity(l.id), Mark: cfg.Listen.SoMark, Warnings: l.warnings}
+	plan := doctor.Plan{Host: describeIdentity(l.id, l.member), Mark: cfg.Listen.SoMark, Warnings: l.warnings}
 	plan.Host.Time, plan.Host.Listen = time.Now(), netip.AddrPortFrom(host, cfg.Listen.Port)
 	plan.Host.Offloads = []api.Offload{{Key: "listen.gso", On: cfg.Listen.GSO}}
 	if !cfg.Tun.Disabled {

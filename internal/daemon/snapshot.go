@@ -113,7 +113,7 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 
 func (b *backend) describeHost(peers []api.Peer, pending []api.Pending, now mono.Time, wall time.Time) api.Host {
 	c := b.settings.current.Load()
-	h := describeIdentity(c.id)
+	h := describeIdentity(c.id, c.member)
 	h.Version, h.Time, h.UptimeSeconds = b.version, wall, now.Sub(b.started).Seconds()
 	h.LaneCount, h.LaneOpen, h.Cipher = c.cfg.Lanes.Count, string(c.cfg.Lanes.Open), string(c.cfg.Cipher)
 	h.AmLighthouse, h.AmRelay = c.cfg.Lighthouse.AmLighthouse, c.cfg.Relay.AmRelay
@@ -132,8 +132,8 @@ func (b *backend) describeHost(peers []api.Peer, pending []api.Pending, now mono
 	return h
 }
 
-func describeIdentity(id *pki.Identity) api.Host {
-	own, trust := id.Initiating(), id.Trust()
+func describeIdentity(id *pki.Identity, m *membership) api.Host {
+	own, trust := id.Initiating(), m.trust(id)
 	h := api.Host{
 		Name: id.Name(), Networks: id.Networks(),
 		Certificate: describeCertificate(own.Cert, own.Fingerprint), NewestVersion: int(id.Newest().Version()),

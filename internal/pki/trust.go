@@ -90,23 +90,24 @@ func (id *Identity) WithRevoked(fingerprints []string, expelled func(cert.Certif
 	return &next
 }
 
-// Trust sums up whom a host trusts, so that hosts can be compared. Each digest is the first 16 hex digits
-// of the SHA-256 of the fingerprints: sorted, without repeats, and each on a line.
+// Trust sums up whom a host trusts, so that hosts can be compared.
 type Trust struct {
 	BlocklistDigest, AuthoritiesDigest string
 	BlocklistEntries                   int
 }
 
-func summarise(pool *cert.CAPool, blocklist []string) Trust {
-	digest := func(fingerprints []string) string {
-		sum := sha256.New()
-		for _, f := range fingerprints {
-			sum.Write([]byte(f + "\n"))
-		}
-		return hex.EncodeToString(sum.Sum(nil)[:8])
+// Digest returns the first 16 hex digits of the SHA-256 of some fingerprints, each on a line. They must be sorted, and have no repeats.
+func Digest(fingerprints []string) string {
+	sum := sha256.New()
+	for _, f := range fingerprints {
+		sum.Write([]byte(f + "\n"))
 	}
+	return hex.EncodeToString(sum.Sum(nil)[:8])
+}
+
+func summarise(pool *cert.CAPool, blocklist []string) Trust {
 	blocklist = slices.Compact(slices.Sorted(slices.Values(blocklist)))
-	return Trust{digest(blocklist), digest(slices.Sorted(maps.Keys(pool.CAs))), len(blocklist)}
+	return Trust{Digest(blocklist), Digest(slices.Sorted(maps.Keys(pool.CAs))), len(blocklist)}
 }
 
 // Trust returns the summary of the blocklist and the authorities.

@@ -7,6 +7,6 @@
 **Cause.** `join` took the blocklist out of the export, as the policy has it. Nebula reads no policy.
 
 **Fix.** The list stays, with its digest in `pki.x-replaces`. Laneway passes over it while that fits, so its blocklist's digest stays like other members'.
-The tester also saw `revoke` say that such a host "will get it". That was not looked into.
+`revoke` also said that such a host "will get it", since a report from before its rollback counted. Only one since the join does now.
 
-**Test.** `TestJoinLeavesAnExportsBlocklistToANebulaThatStillRuns`.
+**Tests.** `TestJoinLeavesAnExportsBlocklistToANebulaThatStillRuns` and `TestAHostThatJoinsAgainIsNotCalledCoveredUntilItReports`.

@@ -1,6 +1,7 @@
 package certcmd
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -103,6 +104,13 @@ func (d Directory) Records() (r admin.Records, err error) {
 	}
 	r.Partial = unread != nil
 	return r, err
+}
+
+// InHostsFiles returns the certificates that hosts may have in their own files. YAML with no key, such as a saved export, is none of those.
+func (d Directory) InHostsFiles() ([]cert.Certificate, error) {
+	top, unread := onRecordWhere(d.Path, func(text []byte) bool { return bytes.Contains(text, []byte("PRIVATE KEY")) })
+	nested, err := d.nestedCerts()
+	return append(top, nested...), errors.Join(unread, err)
 }
 
 // isPartner reports whether c is the other version of a host's one certificate.

@@ -71,7 +71,12 @@ func dirsOf(paths []string) ([]string, error) {
 
 // onRecord returns, once each, the certificates in a directory's ledgers, .crt files and configurations.
 // It returns what it can, with an error for the rest.
-func onRecord(dir string) (all []cert.Certificate, unread error) {
+func onRecord(dir string) ([]cert.Certificate, error) {
+	return onRecordWhere(dir, func([]byte) bool { return true })
+}
+
+// onRecordWhere is onRecord with only the configurations whose text counts.
+func onRecordWhere(dir string, counts func([]byte) bool) (all []cert.Certificate, unread error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
@@ -84,7 +89,9 @@ func onRecord(dir string) (all []cert.Certificate, unread error) {
 			continue
 		}
 		text, err := os.ReadFile(path)
-		unread = errors.Join(unread, err)
+		if unread = errors.Join(unread, err); yaml && !counts(text) {
+			continue
+		}
 		for _, b := range pki.Blocks(text) {
 			if seen[string(b.PEM)] && b.Err == nil {
 				continue

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
@@ -32,9 +33,10 @@ its roles, its shared rules and its certificate, renewed if that is past half it
 Put the file in the directory that the host's -config names, under a name that sorts after the others, and reload.
 It holds no private key. Once the fleet has had a second CA, its CAs replace the host's pki.ca.
 
-The file allows for these settings of the host's own: other CAs in pki.ca, rules with ca_sha, listen.port,
-relay.use_relays, fleet.shared_rules and firewall.default_local_cidr_any. A host that has joined reports them.
-For another, give them once with --config. A file that its pki.ca names must be beside it.`,
+The file allows for these settings of the host's own: other CAs in pki.ca, pki.blocklist, rules with ca_sha,
+listen.port, relay.use_relays, fleet.shared_rules and firewall.default_local_cidr_any.
+A host that has joined reports them. For another, give them once with --config.
+A file that its pki.ca names must be beside it.`,
 		Example: "  laneway fleet export old-1 >fleet.yml && scp fleet.yml old-1:/etc/nebula/",
 		Args:    arguments(0, 1, "one host's name or overlay address at most"),
 		RunE:    onFleet(o.run),
@@ -78,11 +80,11 @@ func (o *exportOptions) forAnyHost(f *fleet) (*exported, error) {
 }
 
 func (f *fleet) checkNoneLivesOnExports() error {
-	records, err := f.Records()
+	written, err := f.InHostsFiles()
 	if err != nil {
 		return err
 	}
-	names, err := f.LivingOnExports(f.ctx, slices.Concat(append(records.InUse, records.All)...))
+	names, err := f.LivingOnExports(f.ctx, written)
 	if len(names) > 0 {
 		err = fmt.Errorf("a file with no certificate would cut off the hosts that have theirs from an export: %s. "+
 			"Export each by its name, and pass --force for the file that the others get", someOf(names, maxNamed))
@@ -111,6 +113,17 @@ func (o *exportOptions) forHost(f *fleet, name string) (*exported, error) {
 	e, err := exportFor(p, certs, own)
 	if err != nil {
 		return nil, err
+	}
+	if own != nil {
+		renewals, err := f.Renewals(f.ctx, own.Barred)
+		if err != nil {
+			return nil, err
+		}
+		e.PKI.Blocklist = append(e.PKI.Blocklist, renewals...)
+	}
+	if own != nil && own.LastCredentials > memberFile {
+		e.caveats = append(e.caveats, fmt.Sprintf("the host's %q would override a file named %s: name this one %q",
+			own.LastCredentials, memberFile, strings.TrimSuffix(own.LastCredentials, filepath.Ext(own.LastCredentials))+"_"+memberFile))
 	}
 	if own == nil && h.Membership != nil {
 		e.caveats = append(e.caveats, "the host has not reported its own settings: if it has fleet.shared_rules: false or other CAs, give those with --config")
@@ -158,7 +171,16 @@ func readOwn(path string, p *policy.Signed) (*policy.Own, error) {
 	if i := slices.IndexFunc(m.CAs, func(c cert.Certificate) bool { return !c.IsCA() }); i >= 0 {
 		return nil, f.Problem("pki.ca", "%q is not a CA", m.CAs[i].Name())
 	}
-	return p.OwnOf(f.Config, m.CAs), nil
+	own := p.OwnOf(f, m.CAs)
+	own.Barred = policy.Holders{} // whose they are is for NoteExport to find
+	for _, entry := range f.Config.PKI.Blocklist {
+		for _, fingerprint := range pki.FingerprintsIn(entry) {
+			if _, fleets := slices.BinarySearch(p.Blocklist, fingerprint); !fleets {
+				own.Barred[fingerprint] = policy.Holder{}
+			}
+		}
+	}
+	return own, nil
 }
 
 // copiedCA returns pki.ca for the copy at path. What this machine has at one of the host's paths is another file.

@@ -1,18 +1,24 @@
 package fleetcmd
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/cli/certcmd"
 	"laneway/internal/config"
 	"laneway/internal/fleet/policy/policytest"
+	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
 )
 
@@ -189,15 +195,89 @@ func TestAnExportedCIDRLeavesOutOnlyWhatOldNebulasTakeForEverybody(t *testing.T)
 	}
 }
 
-func TestAnExportForAnyHostWarnsOfACAThatOldNebulasRefuse(t *testing.T) {
+func TestAnExportNamesAFileThatWouldOverrideIt(t *testing.T) {
 	t.Parallel()
-	p := policytest.New().Policy(1, 0)
-	old, err := policytest.New().CA.Sign(cert.TBSCertificate{
-		Version: cert.Version1, Name: "first", PublicKey: make([]byte, 32), Networks: []netip.Prefix{netip.MustParsePrefix("10.0.0.1/24")},
-	}, time.Now(), time.Minute)
-	check(t, err)
-	p.Trusted, p.Lineage = append(p.Trusted, old), []string{pki.Fingerprint(old)}
-	e, err := exportFor(p, nil, nil)
-	check(t, err)
-	wantText(t, fmt.Sprint(e.caveats), "1.6 refuses")
+	r := newRig(t).serve()
+	r.init("desk")
+	desk := r.newHost()
+	write(t, desk.file("nebula.yml"), read(t, r.file("desk.yml")))
+	desk.join(r.token()).start()
+	r.run("groups", "desk", "render")
+	text := r.run("export", "desk")
+	wantText(t, text, `"nebula.yml" would override .*name this one "nebula_fleet.yml"`)
+	check(t, os.Remove(desk.file(memberFile)))
+	write(t, desk.file("nebula_fleet.yml"), text)
+	f, err := config.Load(desk.dir)
+	if check(t, err); len(certIn(t, f.Config.PKI.Cert).Groups()) != 1 {
+		t.Error("the host has its first certificate")
+	}
+	if text := r.run("export", r.add("plain").start().cert().Name()); strings.Contains(text, "warning") {
+		t.Error(text)
+	}
+}
+
+func TestAnExportRefusesTheRenewalsOfAPeerOnTheHostsOwnBlocklist(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.init("old")
+	joined, old := r.add("joined"), r.fromInit("old")
+	guest, demoted := r.add("guest").start(), r.add("demoted", "--groups", "admin").start()
+	list := fmt.Sprintf("pki: {blocklist: [%q, %q]}", pki.Fingerprint(guest.cert()), pki.Fingerprint(demoted.cert()))
+	write(t, old.file("blocklist.yml"), list)
+	write(t, joined.file("blocklist.yml"), list)
+	check(t, joined.load())
+	joined.start().await("reporting whom it bars", func() bool {
+		return len(query(r, func(tx *store.Tx) (*store.Report, error) { return tx.Report(store.HostID(joined.cert().PublicKey())) }).Own.Barred) == 2
+	})
+	r.run("groups", "guest", "render")
+	r.run("groups", "demoted", "render")
+	for h, args := range map[*host][]string{joined: {"joined"}, old: {"old", "--config", old.file("blocklist.yml")}} {
+		for _, args := range [][]string{args, args[:1]} {
+			cfg, _ := h.takeExport(args...)
+			if list := cfg.PKI.Blocklist; !slices.Contains(list, pki.Fingerprint(guest.cert())) || slices.Contains(list, pki.Fingerprint(demoted.cert())) {
+				t.Errorf("export %q blocks %q", args, list)
+			}
+		}
+	}
+}
+
+func TestASavedExportDoesNotPassForTheHostsOwnFile(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.init("old")
+	r.run("groups", "old", "render")
+	write(t, r.file("old-fleet.yml"), r.run("export", "old"))
+	r.refuses("would cut off .*: old\\.", "export")
+}
+
+func TestAHostThatJoinsAgainIsNotCalledCoveredUntilItReports(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	back := r.add("back").start()
+	back.takeExport("back")
+	back.goOffline()
+	back.join(r.token())
+	wantText(t, fmt.Sprint(r.row("back").Problems), "not_covered")
+	back.start().goOffline()
+	wantText(t, fmt.Sprint(r.row("back").Problems), "offline")
+}
+
+func TestAnExportIsForTheKeyThatWasSignedLast(t *testing.T) {
+	t.Parallel()
+	for _, folder := range []string{".", "archive"} {
+		r := newRig(t)
+		ca, err := certcmd.Directory{Path: r.dir, Cmd: r.command()}.OpenCA()
+		check(t, err)
+		for i, path := range []string{folder + "/desk.crt", "hosts/desk.crt"} {
+			c, err := ca.Sign(cert.TBSCertificate{
+				Version: cert.Version2, Name: "desk", PublicKey: bytes.Repeat([]byte{byte(9 - i)}, 32), Networks: []netip.Prefix{netip.MustParsePrefix("10.42.0.7/16")},
+			}, time.Now().Add(time.Duration(i)*time.Minute), time.Duration(60-i)*time.Minute)
+			check(t, errors.Join(err, os.MkdirAll(filepath.Dir(r.file(path)), 0o700)))
+			write(t, r.file(path), pki.EncodeCerts(c))
+		}
+		f, err := config.Draft{Files: map[string][]byte{memberFile: []byte(r.serve().run("export", "desk"))}}.LoadPart()
+		if check(t, err); certIn(t, f.Config.PKI.Cert).PublicKey()[0] != 8 {
+			t.Errorf("the export is for the replaced key, which is in %q", folder)
+		}
+	}
 }

@@ -49,6 +49,8 @@ type exported struct {
 		SharedRules *bool `yaml:"shared_rules,omitempty"`
 	} `yaml:"fleet,omitempty"`
 
+	// oldCAs takes the place of PKI.CA for a Nebula before 1.10, if both are set.
+	oldCAs  string
 	serial  uint64
 	caveats []string
 }
@@ -67,15 +69,7 @@ func exportFor(p *policy.Signed, certs []cert.Certificate, own *policy.Own) (*ex
 	} else {
 		e.PKI.CA = pki.EncodeCerts(trust.CAs...)
 	}
-	readers := p.Trusted // whose hosts may get a file with no name
-	if len(certs) > 0 {
-		readers = certs[len(certs)-1:]
-	}
-	if slices.ContainsFunc(readers, readableBy16) && slices.ContainsFunc(p.Trusted, func(ca cert.Certificate) bool {
-		return !readableBy16(ca) && !slices.Contains(p.Lineage, pki.Fingerprint(ca))
-	}) {
-		e.caveats = append(e.caveats, "Nebula 1.6 refuses this file, as another CA that the fleet trusts has a newer format: run nebula -test before you reload")
-	}
+	e.oldCAs = readableByOldNebulas(p, trust.CAs)
 	if len(certs) == 0 {
 		return e, nil
 	}
@@ -85,8 +79,18 @@ func exportFor(p *policy.Signed, certs []cert.Certificate, own *policy.Own) (*ex
 	return e, nil
 }
 
-func readableBy16(c cert.Certificate) bool {
-	return c.Version() == cert.Version1 && c.Curve() == cert.Curve_CURVE25519
+// readableByOldNebulas returns, as PEM, those of some CAs that are of use to a Nebula before 1.10, or nothing if that is all or none.
+// Most such releases refuse the whole of pki.ca for one in a newer format.
+func readableByOldNebulas(p *policy.Signed, cas []cert.Certificate) string {
+	i := slices.IndexFunc(cas, func(ca cert.Certificate) bool { return slices.Contains(p.Lineage, pki.Fingerprint(ca)) })
+	if i < 0 || cas[i].Version() != cert.Version1 {
+		return ""
+	}
+	old := slices.DeleteFunc(slices.Clone(cas), func(ca cert.Certificate) bool { return ca.Version() != cert.Version1 || ca.Curve() != cas[i].Curve() })
+	if len(old) == len(cas) {
+		return ""
+	}
+	return pki.EncodeCerts(old...)
 }
 
 func (e *exported) addRoles(cfg *config.Config, host cert.Certificate, own *policy.Own) {
@@ -126,6 +130,15 @@ func (e *exported) addFirewall(cfg *config.Config, host cert.Certificate) {
 
 func (e *exported) write(w io.Writer) error {
 	text, err := yaml.Marshal(e)
+	if err != nil {
+		return err
+	}
+	text, err = editYAML(text, func(top section) {
+		if e.PKI.CA != "" && e.oldCAs != "" {
+			top.find("pki").overrideForOldNebulas("ca", e.oldCAs)
+		}
+		top.markAsExport()
+	})
 	if err == nil {
 		_, err = fmt.Fprintf(w, "# Policy %d of the fleet, from 'laneway fleet export'.\n\n%s", e.serial, text)
 	}

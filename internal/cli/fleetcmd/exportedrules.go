@@ -19,6 +19,8 @@ type exportedRule struct {
 	LocalCIDR string   `yaml:"local_cidr,omitempty"`
 	CAName    string   `yaml:"ca_name,omitempty"`
 	CASha     string   `yaml:"ca_sha,omitempty"`
+	// FromExport is always set. Laneway passes over such a rule once the host has joined.
+	FromExport bool `yaml:"x-from-export"`
 }
 
 var (
@@ -26,7 +28,7 @@ var (
 	// everywhere stands for "local_cidr: any", which Nebula 1.9 refuses.
 	everywhere = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
 	// refusedBy16 admits nothing, as TCP has no broadcast. Nebula 1.6 sees no condition in it, and so refuses the whole firewall, also at a reload.
-	refusedBy16 = exportedRule{Proto: "tcp", Port: "1", LocalCIDR: "255.255.255.255/32"}
+	refusedBy16 = exportedRule{Proto: "tcp", Port: "1", LocalCIDR: "255.255.255.255/32", FromExport: true}
 )
 
 // ruleExporter writes firewall rules so that each Nebula which can run with a certificate reads them as Laneway does.
@@ -37,7 +39,7 @@ type ruleExporter struct {
 
 func (x ruleExporter) rules(rules []config.Rule) (all []exportedRule) {
 	for _, r := range rules {
-		e := exportedRule{Proto: protoNames[r.Proto], Port: "any", Host: r.Host, Groups: r.Groups, CAName: r.CAName, CASha: r.CASha}
+		e := exportedRule{Proto: protoNames[r.Proto], Port: "any", Host: r.Host, Groups: r.Groups, CAName: r.CAName, CASha: r.CASha, FromExport: true}
 		if r.Fragment {
 			e.Port = "fragment"
 		} else if !r.Ports.Any() {

@@ -29,6 +29,7 @@ type host struct {
 	// only takes the place of the policy's authorities, as a firewall would, unless it is nil.
 	only []config.HostPort
 
+	loaded   *config.File
 	own      *config.Config
 	material pki.Material
 	changing sync.Mutex
@@ -89,7 +90,7 @@ func (h *host) load() error {
 	if err != nil {
 		return err
 	}
-	h.own = f.Config
+	h.loaded, h.own = f, f.Config
 	if h.material, err = pki.Read(h.own.PKI); err != nil {
 		return err
 	}
@@ -159,7 +160,9 @@ func (h *host) InForce() (*agent.State, *config.Config, *pki.Identity) {
 	return c.state, c.cfg, c.id
 }
 
-func (h *host) Own() *policy.Own { return h.current.Load().state.Policy.OwnOf(h.own, h.material.CAs) }
+func (h *host) Own() *policy.Own {
+	return h.current.Load().state.Policy.OwnOf(h.loaded, h.material.CAs)
+}
 
 // writers bounds the threads and files of the hosts that write their state at once.
 var writers = make(chan struct{}, 64)

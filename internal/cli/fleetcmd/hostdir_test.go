@@ -1,6 +1,7 @@
 package fleetcmd
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -10,8 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"go.yaml.in/yaml/v3"
+
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/pki"
 )
 
@@ -215,6 +217,7 @@ func FuzzJoinedFiles(f *testing.F) {
 	f.Add("fleet: {authorities: [a:1]} # mine")
 	f.Add("x-a: &a {shared_rules: false}\nfleet: *a")
 	f.Add("# Policy 1 of the fleet, from 'laneway fleet export'.\npki: {ca: a, blocklist: []}\nlisten: {port: 1}")
+	f.Add("{x-fleet-export: sha256, pki: &a {<<: {ca: a}}, relay: *a}")
 	f.Fuzz(func(t *testing.T, text string) {
 		d := &hostDir{path: "etc", files: config.Draft{Dir: "etc", Files: map[string][]byte{"etc/" + memberFile: []byte(text)}}}
 		before, err := d.files.LoadPart()
@@ -252,9 +255,41 @@ func TestJoinKnowsAnExportThatHasLostItsComments(t *testing.T) {
 	h := r.fromInit("old")
 	_, bare, _ := strings.Cut(r.run("export", "old"), "\n\n")
 	write(t, h.file(memberFile), bare)
-	var kept error
 	if rules := h.join(r.token()).own.Firewall.Inbound; len(rules) != 1 {
-		kept = fmt.Errorf("the host's own rules are %+v", rules)
+		t.Errorf("the host's own rules are %+v", rules)
 	}
-	knownbug.Always(t, "reformatted-export-outlives-the-join", kept)
+}
+
+// An export that is merged by a tool, or that comes after the join, is not join's to edit.
+func TestAMemberTakesNoRuleFromAnExportAndKeepsItsOwnSettings(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.init("old")
+	r.run("policy", r.rules("inbound: []", "inbound: [{proto: tcp, port: 22, host: any}]"))
+	h, banned, exported := r.fromInit("old"), r.add("banned").cert(), r.run("export", "old")
+	merged := strings.NewReplacer(
+		"blocklist: []", "blocklist: ["+pki.Fingerprint(banned)+"]", "  inbound:\n", "  inbound:\n    - {proto: tcp, port: 80, host: any}\n",
+	).Replace(exported)
+	write(t, h.file("merged.yml"), merged)
+	h.join(r.token(), "--own-blocklist")
+	write(t, h.file("pushed.yml"), exported)
+	check(t, h.load())
+	if rules := h.own.Firewall.Inbound; len(rules) != 2 || rules[0].Ports.First != 80 || h.admits(banned) || read(t, h.file("merged.yml")) != merged {
+		t.Errorf("the host's own rules are %+v, from:\n%s", rules, read(t, h.file("merged.yml")))
+	}
+}
+
+func TestAnExportIsKnownInAnyStyle(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "--cert-version", "1")
+	write(t, r.file("other-cas.pem"), read(t, newRig(t).file("ca.crt")))
+	r.serve().init("old")
+	r.run("policy", r.rules("inbound: []", "inbound: [{proto: tcp, port: 22, groups: ['no', '010']}]"))
+	var values map[string]any
+	check(t, yaml.Unmarshal([]byte(r.run("export", "old")), &values))
+	values["fleet"] = map[string]bool{"shared_rules": false}
+	sorted, err := json.Marshal(values)
+	if check(t, err); !isWholeExport(sorted) {
+		t.Errorf("this is taken for the operator's: %s", sorted)
+	}
 }

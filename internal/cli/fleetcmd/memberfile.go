@@ -6,6 +6,8 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -23,8 +25,53 @@ var exportHeader = regexp.MustCompile(`# Policy \d+ of the fleet, from 'laneway 
 
 const keptHeader = "# The credentials from a 'laneway fleet export', which 'laneway join' has kept."
 
+const (
+	// exportMark has the digest of an export as it was written. Tools that rewrite YAML lose the header, and keep this.
+	exportMark = "x-fleet-export"
+	mergeKey   = "<<"
+)
+
+// isWholeExport is false for an export that has been edited, or merged with other settings: that file is the operator's.
 func isWholeExport(text []byte) bool {
-	return exportHeader.Match(bytes.ReplaceAll(text, []byte{0}, nil)) // UTF-16 has a zero in each letter
+	letters := bytes.ReplaceAll(text, []byte{0}, nil) // UTF-16 has a zero in each
+	var doc yaml.Node
+	if !exportHeader.Match(letters) && !bytes.Contains(letters, []byte(exportMark)) || yaml.Unmarshal(text, &doc) != nil || len(doc.Content) == 0 {
+		return false
+	}
+	top := section{doc.Content[0]}
+	if mark := top.find(exportMark); top.Kind == yaml.MappingNode && !mark.IsZero() {
+		return mark.Value == top.exportDigest()
+	}
+	return exportHeader.Match(letters) && top.find("pki").find("key").IsZero() // from 0.2.0
+}
+
+// exportDigest leaves out the section fleet, in which the operator may set keys.
+func (s section) exportDigest() string {
+	written := section{&yaml.Node{Kind: s.Kind, Content: s.Content}}
+	written.remove(exportMark, "fleet")
+	return config.Digest(canonical(written.Node))
+}
+
+func (s section) markAsExport() {
+	s.set(exportMark, "", &yaml.Node{Kind: yaml.ScalarNode, Value: s.exportDigest()})
+}
+
+// canonical returns a text that is the same whatever a tool does to style, comments, merge keys and the order of keys.
+func canonical(n *yaml.Node) string {
+	var parts []string
+	if n.Kind == yaml.MappingNode {
+		for pair := range slices.Chunk(n.Content, 2) {
+			if pair[0].Value != mergeKey {
+				parts = append(parts, canonical(pair[0])+":"+canonical(pair[1]))
+			}
+		}
+		slices.Sort(parts)
+	} else {
+		for _, item := range n.Content {
+			parts = append(parts, canonical(item))
+		}
+	}
+	return strconv.Quote(n.Value) + "(" + strings.Join(parts, ",") + ")"
 }
 
 func isExported(text []byte) bool {
@@ -82,6 +129,13 @@ func (s section) set(key, comment string, value *yaml.Node) {
 	s.Content = append(s.Content, &yaml.Node{Kind: yaml.ScalarNode, Value: key, HeadComment: comment}, value)
 }
 
+// overrideForOldNebulas gives a key another value for Nebula up to 1.9. Its YAML library lets a later merge key win, which no other does.
+func (s section) overrideForOldNebulas(key, pem string) {
+	old := section{&yaml.Node{Kind: yaml.MappingNode}}
+	old.set(key, "", &yaml.Node{Kind: yaml.ScalarNode, Style: yaml.LiteralStyle, Value: pem})
+	s.set(mergeKey, "# Only Nebula before 1.10 takes this, as it cannot read all of the above.", old.Node)
+}
+
 // pinPolicy sets fleet.policy, and leaves the operator's keys alone.
 func (s section) pinPolicy(pem string) {
 	if s.find("fleet").Kind != yaml.MappingNode {
@@ -93,7 +147,7 @@ func (s section) pinPolicy(pem string) {
 // dropExported leaves of an export only pki, as the host may have no other credentials, and may still run Nebula. The policy takes
 // the place of the rest, which would otherwise keep a port open or a lighthouse in use after the shared rules had dropped it.
 func (s section) dropExported() {
-	s.remove("static_host_map", "lighthouse", "listen", "relay", "firewall", "local_range", "x-ca")
+	s.remove("static_host_map", "lighthouse", "listen", "relay", "firewall", "local_range", "x-ca", exportMark)
 }
 
 // keepStandIns is for an export's pki. It keeps only the credentials that have a digest, so that none hides a file which is installed later.
@@ -104,6 +158,7 @@ func (s section) keepStandIns(digests map[string]string) {
 		} else {
 			s.remove(key)
 			s.find(config.ReplacesKey).remove(key)
+			s.find(mergeKey).remove(key)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -29,6 +30,11 @@ func (a Admin) NoteExport(ctx context.Context, id string, given *policy.Own) (ow
 		if r != nil && r.Own != nil && (last.Own == nil || r.Online || r.Seen.After(last.Changed)) {
 			next.Own = r.Own
 		}
+		if given != nil {
+			if given, err = a.complete(tx, *given, next.Own); err != nil {
+				return err
+			}
+		}
 		if next.Own = cmp.Or(given, next.Own); h.Membership != nil {
 			next.Token = h.Membership.Token
 		}
@@ -39,6 +45,45 @@ func (a Admin) NoteExport(ctx context.Context, id string, given *policy.Own) (ow
 		return tx.PutHost(h)
 	})
 	return own, err
+}
+
+// complete adds what a copy of a host's settings does not tell: whose certificates its blocklist names, and perhaps the names of its files.
+func (a Admin) complete(tx *store.Tx, given policy.Own, last *policy.Own) (*policy.Own, error) {
+	last = cmp.Or(last, &policy.Own{})
+	given.LastCredentials = cmp.Or(given.LastCredentials, last.LastCredentials)
+	if len(given.Barred) == 0 {
+		return &given, nil
+	}
+	known := policy.Holders{}
+	maps.Copy(known, last.Barred) // which may have lapsed since
+	hosts, err := tx.Hosts()
+	for _, h := range hosts {
+		maps.Copy(known, h.Holders(a.Now()))
+	}
+	maps.DeleteFunc(known, func(fingerprint string, _ policy.Holder) bool { _, listed := given.Barred[fingerprint]; return !listed })
+	given.Barred = known
+	return &given, err
+}
+
+// Renewals returns, sorted, the fingerprints by which a Nebula can refuse the holders of some certificates.
+func (a Admin) Renewals(ctx context.Context, barred policy.Holders) ([]string, error) {
+	return store.Read(ctx, a.Store, func(tx *store.Tx) (found []string, _ error) {
+		for listed, holder := range barred {
+			h, err := tx.Host(holder.Key)
+			if err != nil {
+				return nil, err
+			} else if h == nil {
+				continue
+			}
+			for fingerprint, next := range h.Holders(a.Now()) {
+				if fingerprint != listed && holder.RenewedBy(next) {
+					found = append(found, fingerprint)
+				}
+			}
+		}
+		slices.Sort(found)
+		return slices.Compact(found), nil
+	})
 }
 
 // LivingOnExports names the hosts that do not follow the fleet, or may not, and whose certificate is not among those that were written to files.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/pki"
 )
@@ -30,25 +31,36 @@ func (s *State) onlyOwn(blocklist []string) []string {
 	return slices.Sorted(maps.Keys(own))
 }
 
-// expelsOrRenews adds to Expels the certificates that have the key, name and groups of one that the host's own blocklist names.
-func (s *State) expelsOrRenews(blocklist []string) func(cert.Certificate) bool {
-	byName := map[string][]protocol.Holder{}
+// barred returns what the authority has told of the entries that only the host's own blocklist has.
+func (s *State) barred(blocklist []string) policy.Holders {
+	if len(s.listed) == 0 {
+		return nil
+	}
+	found := policy.Holders{}
 	for _, fingerprint := range s.onlyOwn(blocklist) {
 		if h, ok := s.listed[fingerprint]; ok {
-			byName[h.Name] = append(byName[h.Name], h)
+			found[fingerprint] = h
 		}
 	}
+	return found
+}
+
+// expelsOrRenews adds to Expels the renewals of the certificates that the host's own blocklist names.
+func (s *State) expelsOrRenews(blocklist []string) func(cert.Certificate) bool {
+	byName := map[string][]policy.Holder{}
+	for _, h := range s.barred(blocklist) {
+		byName[h.Name] = append(byName[h.Name], h)
+	}
 	return func(c cert.Certificate) bool {
-		lacks := func(group string) bool { return !slices.Contains(c.Groups(), group) }
-		return s.Expels(c) || slices.ContainsFunc(byName[c.Name()], func(h protocol.Holder) bool {
-			return h.Key == hex.EncodeToString(c.PublicKey()) && !slices.ContainsFunc(h.Groups, lacks)
+		return s.Expels(c) || slices.ContainsFunc(byName[c.Name()], func(h policy.Holder) bool {
+			return h.RenewedBy(policy.Holder{Key: hex.EncodeToString(c.PublicKey()), Name: c.Name(), Groups: c.Groups()})
 		})
 	}
 }
 
-func (s *State) withListed(found protocol.Holders) *State {
+func (s *State) withListed(found policy.Holders) *State {
 	next := *s
-	next.listed = protocol.Holders{}
+	next.listed = policy.Holders{}
 	maps.Copy(next.listed, s.listed)
 	maps.Copy(next.listed, found)
 	return &next

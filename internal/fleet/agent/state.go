@@ -32,20 +32,20 @@ type State struct {
 	// refused is a newer policy of which only the revocations are in force, or nil.
 	refused *policy.Signed
 	// listed is what the authority has told of the certificates that the host's own blocklist names.
-	listed protocol.Holders
+	listed policy.Holders
 	// blank says that the host has yet to catch up since it began with no stored state. It may have lost a policy that no other has.
 	blank bool
 }
 
 // stored is a State on disk, or in an upgrade.
 type stored struct {
-	Policy      []byte           `json:"policy"`
-	Certificate string           `json:"certificate"`
-	Replaces    string           `json:"replaces"`
-	Kept        []string         `json:"kept,omitempty"`
-	Refused     []byte           `json:"refused,omitempty"`
-	Blank       bool             `json:"blank,omitempty"`
-	Listed      protocol.Holders `json:"listed,omitempty"`
+	Policy      []byte         `json:"policy"`
+	Certificate string         `json:"certificate"`
+	Replaces    string         `json:"replaces"`
+	Kept        []string       `json:"kept,omitempty"`
+	Refused     []byte         `json:"refused,omitempty"`
+	Blank       bool           `json:"blank,omitempty"`
+	Listed      policy.Holders `json:"listed,omitempty"`
 }
 
 // NewState returns the state in which a host joined, from its own files.

@@ -109,13 +109,14 @@ func (a *Agent) noteAnswer(err error) {
 // request makes one Sync, and hands back whatever the authority asks for. It also returns the policy that it has shown.
 func (s *session) request(ctx context.Context, wait bool) (*policy.Signed, *protocol.Update, error) {
 	written := s.awaitWrite(ctx)
-	state, _, id := s.Daemon.InForce()
+	state, cfg, id := s.Daemon.InForce()
 	r := state.report(s.Version)
 	r.Time = s.Now().UTC()
 	if written != nil && written.state == state { // or else the next report follows soon
 		r.Stored, r.Wait = written.err == nil, wait && s.confirmed
 	}
 	r.Problems, r.Own = s.problems, s.Daemon.Own()
+	r.Own.Barred = state.barred(cfg.PKI.Blocklist)
 	if encoded, _ := json.Marshal(r.Own); len(encoded) > maxOwn { // it holds nothing that could fail
 		r.Own = nil
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
 )
@@ -19,26 +20,26 @@ type holders struct {
 	ids  map[string]string // of hosts, by fingerprint
 }
 
-func (x *holders) lookUp(ctx context.Context, _ caller, l *protocol.Lookup) (*protocol.Holders, error) {
+func (x *holders) lookUp(ctx context.Context, _ caller, l *protocol.Lookup) (*policy.Holders, error) {
 	if len(l.Fingerprints) > protocol.MaxLookup {
 		return nil, protocol.Refuse(http.StatusBadRequest, "a lookup takes %d fingerprints at most", protocol.MaxLookup)
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	found := protocol.Holders{}
+	found := policy.Holders{}
 	return &found, x.Store.View(ctx, func(tx *store.Tx) error {
 		if err := x.update(tx); err != nil {
 			return err
 		}
 		for _, fingerprint := range slices.DeleteFunc(l.Fingerprints, func(f string) bool { return x.ids[f] == "" }) {
-			all, err := issuedTo(tx, x.ids[fingerprint])
+			h, err := tx.Host(x.ids[fingerprint])
 			if err != nil {
 				return err
+			} else if h == nil {
+				continue
 			}
-			for _, i := range all {
-				if i.Fingerprint == fingerprint && !i.Blocked && x.Now().Before(i.Lapses()) {
-					found[fingerprint] = protocol.Holder{Key: x.ids[fingerprint], Name: i.Name, Groups: i.Groups}
-				}
+			if holder, ok := h.Holders(x.Now())[fingerprint]; ok {
+				found[fingerprint] = holder
 			}
 		}
 		return nil

@@ -23,10 +23,15 @@ type Own struct {
 	// Inbound and Outbound have only the rules that name one of the fleet's CAs.
 	Inbound  []Rule `json:"inbound,omitempty"`
 	Outbound []Rule `json:"outbound,omitempty"`
+	// Barred has the entries of the host's own blocklist whose renewals it refuses too.
+	Barred Holders `json:"barred,omitempty"`
+	// LastCredentials is config.File.LastCredentials.
+	LastCredentials string `json:"last_credentials,omitempty"`
 }
 
 // OwnOf describes a host's own configuration and CAs.
-func (s *Signed) OwnOf(cfg *config.Config, cas []cert.Certificate) *Own {
+func (s *Signed) OwnOf(f *config.File, cas []cert.Certificate) *Own {
+	cfg := f.Config
 	byCA := func(rules []config.Rule) (found []Rule) {
 		for _, r := range rules {
 			if slices.Contains(s.Lineage, r.CASha) {
@@ -39,7 +44,7 @@ func (s *Signed) OwnOf(cfg *config.Config, cas []cert.Certificate) *Own {
 	return &Own{
 		Port: cfg.Listen.Port, NoRelays: !cfg.Relay.UseRelays, NoSharedRules: !cfg.Fleet.SharedRules, DefaultLocalCIDRAny: cfg.Firewall.DefaultLocalCIDRAny,
 		CAs: pki.EncodeCerts(others...), OnlyOtherCAs: len(others) > 0 && len(others) == len(cas),
-		Inbound: byCA(cfg.Firewall.Inbound), Outbound: byCA(cfg.Firewall.Outbound),
+		Inbound: byCA(cfg.Firewall.Inbound), Outbound: byCA(cfg.Firewall.Outbound), LastCredentials: f.LastCredentials,
 	}
 }
 

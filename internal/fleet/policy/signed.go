@@ -81,6 +81,8 @@ type Signed struct {
 	Policy
 	Bytes   []byte             // the header, and then the body
 	Trusted []cert.Certificate // CAs, parsed
+	// BlocklistDigest is as in pki.Trust.
+	BlocklistDigest string
 
 	expulsions expulsions
 }
@@ -138,7 +140,7 @@ func (s *Signed) parse(body []byte) (err error) {
 	if err := json.Unmarshal(body, &s.Policy); err != nil {
 		return err
 	}
-	s.expulsions = indexExpulsions(s.Expelled)
+	s.expulsions, s.BlocklistDigest = indexExpulsions(s.Expelled), pki.Digest(s.Blocklist)
 	if s.Trusted, err = pki.ParseCerts([]byte(s.CAs)); err != nil {
 		return fmt.Errorf("cas: %w", err)
 	}

@@ -1,6 +1,10 @@
 package protocol
 
-import "context"
+import (
+	"context"
+
+	"laneway/internal/fleet/policy"
+)
 
 const (
 	// ListedPath is that of a Lookup.
@@ -14,17 +18,7 @@ type Lookup struct {
 	Fingerprints []string `json:"fingerprints"`
 }
 
-// Holders answers a Lookup, by fingerprint. It has only the certificates on record that the fleet itself would admit.
-type Holders map[string]Holder
-
-// Holder is enough of a certificate to know its renewals by.
-type Holder struct {
-	Key    string   `json:"key"` // the public one, in hex
-	Name   string   `json:"name"`
-	Groups []string `json:"groups,omitempty"`
-}
-
-// Lookup is refused with status 404 by 0.2.0.
-func (c *Client) Lookup(ctx context.Context, l Lookup) (*Holders, error) {
-	return call[Holders](ctx, c, ListedPath, l, replyTime)
+// Lookup returns only the certificates on record that the fleet itself would admit. 0.2.0 refuses it with status 404.
+func (c *Client) Lookup(ctx context.Context, l Lookup) (*policy.Holders, error) {
+	return call[policy.Holders](ctx, c, ListedPath, l, replyTime)
 }

@@ -28,7 +28,18 @@ func (h *Host) MayNotFollow(r *Report) bool {
 	if h.Membership == nil || r != nil && r.Online {
 		return false
 	}
-	return h.Export != nil && h.Export.Token == h.Membership.Token || h.Membership.Adopted && r == nil
+	return h.Export != nil && h.Export.Token == h.Membership.Token || h.Membership.Adopted && (r == nil || r.Seen.Before(h.Membership.Since))
+}
+
+// Holders describes those of the host's certificates that have not lapsed, and that no command or blocklist has named.
+func (h *Host) Holders(now time.Time) policy.Holders {
+	found := policy.Holders{}
+	for _, i := range h.Issued {
+		if !i.Blocked && now.Before(i.Lapses()) {
+			found[i.Fingerprint] = policy.Holder{Key: h.ID, Name: i.Name, Groups: i.Groups}
+		}
+	}
+	return found
 }
 
 // Report returns the latest of a host, or nil.

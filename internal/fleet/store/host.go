@@ -56,6 +56,8 @@ type Membership struct {
 	Ephemeral bool          `json:"ephemeral,omitempty"`
 	// Adopted says that the host had a certificate before, and so can run without following the fleet.
 	Adopted bool `json:"adopted,omitempty"`
+	// Since is when it joined, by the clock that dates its reports.
+	Since time.Time `json:"since,omitzero"`
 }
 
 // Issued describes a certificate.

@@ -69,8 +69,17 @@ func byUse(reports map[string]*Report) func(a, b *Host) int {
 		return 0
 	}
 	return func(a, b *Host) int {
-		return cmp.Or(rank(a)-rank(b), a.Changed.Compare(b.Changed), a.Current.NotAfter.Compare(b.Current.NotAfter), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(rank(a)-rank(b), a.certified().Compare(b.certified()), a.Current.NotAfter.Compare(b.Current.NotAfter), cmp.Compare(a.ID, b.ID))
 	}
+}
+
+// certified is when the key got its certificate. Changed does not say so for one that is only on record,
+// since any other copy of the row must outrank that.
+func (h *Host) certified() time.Time {
+	if i := h.entry(h.Current.Fingerprint); h.Source == Recorded && i != nil && i.Signed.After(h.Changed) {
+		return i.Signed
+	}
+	return h.Changed
 }
 
 // HostsInUse is Hosts without the keys that are not online and that their machine has replaced.
