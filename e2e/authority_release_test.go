@@ -118,6 +118,25 @@ func TestAFleetOfTheLastReleaseIsUpgradedAndRestoredHalfway(t *testing.T) {
 	}
 }
 
+func TestARefusedJoinChangesNothingAtAnAuthorityOfTheLastRelease(t *testing.T) {
+	t.Parallel()
+	released, err := binaries.Released(firstWithFleets)
+	check(t, err)
+	f := newFleetOf(t, released, lab.Options{})
+	old := f.addMachine(lab.HostOptions{Name: "old"})
+	f.init(old)
+	old.write("own.yml", "pki: {blocklist: ["+strings.Repeat("ab", 32)+"]}")
+	join := []string{"join", f.token(), "--dir", old.dir}
+	if out, err := old.Run(t.Context(), software(t, ours).Binary, join...); !strings.Contains(fmt.Sprint(out, err), "--own-blocklist") {
+		t.Errorf("the join gives %q, %v", out, err)
+	}
+	if slices.ContainsFunc(f.status().Hosts, func(h admin.HostStatus) bool { return h.Name == old.Name && h.Joined }) {
+		t.Error("the host is on record as joined")
+	}
+	_, err = old.Run(t.Context(), software(t, ours).Binary, append(join, "--own-blocklist")...)
+	check(t, err)
+}
+
 func (f *managedFleet) awaitStatus(good func(string) bool) {
 	f.t.Helper()
 	eventually(f.t, patience, func() error {

@@ -3,6 +3,7 @@ package fleetcmd
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -23,10 +24,14 @@ type dryRun struct {
 	client   *protocol.Client
 	fleetKey policy.Key
 	request  protocol.Join
+	possible bool // see protocol.Hello
 }
 
-// ask returns the policy, and the fingerprints that the fleet's hosts refuse.
-func (d dryRun) ask(ctx context.Context) (*policy.Signed, []string, error) {
+// ask returns the policy, and the fingerprints that the fleet's hosts refuse. question is for an authority that cannot be asked, and says how to go on.
+func (d dryRun) ask(ctx context.Context, question string) (*policy.Signed, []string, error) {
+	if !d.possible {
+		return nil, nil, errLocal{fmt.Errorf("the authority must be upgraded before it can tell %s", question)}
+	}
 	d.request.DryRun = true
 	reply, err := d.client.Join(ctx, d.request)
 	if err != nil {
@@ -54,7 +59,7 @@ func (d dryRun) checkBlocklist(ctx context.Context, dir *hostDir) error {
 			missing[fingerprint] = true
 		}
 	}
-	_, refused, err := d.ask(ctx)
+	_, refused, err := d.ask(ctx, "whether the fleet has this host's blocklist. If that is in its blocklist.yml, or is meant for this host alone, pass --own-blocklist")
 	for _, fingerprint := range refused {
 		delete(missing, fingerprint)
 	}
@@ -77,7 +82,7 @@ func (d dryRun) checkNotNebulas(ctx context.Context) error {
 	if len(own.Certs) == 0 {
 		return nil
 	}
-	p, _, err := d.ask(ctx)
+	p, _, err := d.ask(ctx, "whether the files in "+nebulaDir+" are of this fleet. If they are, pass --dir "+nebulaDir+", or else --dir "+defaultHostDir)
 	if c := own.Certs[0]; err == nil && slices.Contains(p.Lineage, c.Issuer()) && !p.Blocks(c) && !p.Expels(c) {
 		return errLocal{errIsNebulas}
 	}

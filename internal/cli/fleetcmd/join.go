@@ -157,7 +157,7 @@ func (o *joinOptions) ask(ctx context.Context, client *protocol.Client, fleetKey
 	if err := client.Identify(ctx, dir.own.Curve, dir.own.Key); err != nil {
 		return nil, errLocal{err}
 	}
-	dry := dryRun{client, fleetKey, request}
+	dry := dryRun{client, fleetKey, request, hello.DryRuns}
 	switch {
 	case dir.follows(fleetKey):
 	case dir.adopted() && !o.ownBlocklist:

@@ -203,3 +203,17 @@ func TestADirectoryWithNoAuthorityOpensWhole(t *testing.T) {
 		t.Errorf("the blocklist has %q, and the host is %+v", r.policy().Blocklist, r.row("joined"))
 	}
 }
+
+func TestAHostThatMissedALighthousesPromotionStillAdmitsIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, web := r.lighthouse(), r.add("web").start()
+	r.run("groups", "north", "admin")
+	demoted := north.cert()
+	r.run("groups", "north", "infra")
+	web.stop()
+	r.run("groups", "north", "infra,dns")
+	if c := north.cert(); len(c.Groups()) != 2 || !web.admits(c) || web.admits(demoted) {
+		t.Errorf("with the groups %q it is admitted: %t, and with its first: %t", c.Groups(), web.admits(c), web.admits(demoted))
+	}
+}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"time"
@@ -49,13 +50,18 @@ func whatIsLost(inForce, next *policy.Signed, now time.Time) string {
 }
 
 // lacksExpulsion spares those that have made room for others, and those that are older than all of the fleet's CAs.
+// It also spares one whose key is still revoked: an authority that has gone back to 0.2.0 keeps no more than that, and none of its later policies would do.
 func lacksExpulsion(inForce, next *policy.Signed) bool {
-	kept := map[string]bool{}
+	kept, revoked := map[string]bool{}, map[string]bool{}
 	for _, e := range next.Expelled {
 		kept[e.Key] = true
 	}
+	for prefix := range next.RevokedKeys() {
+		revoked[hex.EncodeToString(prefix)] = true
+	}
 	return len(kept) < policy.MaxExpulsions && slices.ContainsFunc(inForce.Expelled, func(e policy.Expulsion) bool {
-		return !kept[e.Key] && slices.ContainsFunc(next.Trusted, func(ca cert.Certificate) bool {
+		prefix := e.Key[:min(len(e.Key), hex.EncodedLen(policy.KeyPrefixLen))]
+		return !kept[e.Key] && !revoked[prefix] && slices.ContainsFunc(next.Trusted, func(ca cert.Certificate) bool {
 			return ca.NotBefore().Unix() <= e.At && slices.Contains(next.Lineage, pki.Fingerprint(ca))
 		})
 	})

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"bytes"
+	"encoding/hex"
 	"log/slog"
 	"slices"
 	"testing"
@@ -56,6 +58,19 @@ func TestAPolicyFromAnOldDatabaseOnlyRevokesUntilTheAuthorityHasSeenTheHosts(t *
 		}
 		if _, err := a.take(t.Context(), update, d.state.Policy); err != nil || d.state.Policy.Serial != 6 {
 			t.Errorf("the authority's own answer with %q is refused: %v", name, err)
+		}
+	}
+}
+
+func TestAPolicyThatStillRevokesAKeyNeedNotExpelItsMachine(t *testing.T) {
+	fleet, key := policytest.New(), bytes.Repeat([]byte{7}, 32)
+	inForce, next := fleet.Policy(1, 0), fleet.Policy(2, 0)
+	inForce.Expelled = []policy.Expulsion{{Key: hex.EncodeToString(key), At: time.Now().Unix()}}
+	next.Lineage = []string{pki.Fingerprint(fleet.CA.Cert)}
+	for _, revoked := range [][]byte{key, make([]byte, 32)} {
+		next.Revocations.Keys = revoked[:policy.KeyPrefixLen]
+		if err := checkFollows(inForce, next, time.Now()); (err == nil) != bytes.Equal(revoked, key) {
+			t.Errorf("a policy that revokes %x gives %v", revoked, err)
 		}
 	}
 }

@@ -47,7 +47,7 @@ func (a *authority) serveHTTPS(ctx context.Context, listener net.Listener) error
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+protocol.HelloPath, func(w http.ResponseWriter, _ *http.Request) {
-		reply(w, http.StatusOK, protocol.Hello{Curve: a.Keys.Curve, Exchange: a.Keys.Exchange.PublicKey().Bytes()})
+		reply(w, http.StatusOK, protocol.Hello{Curve: a.Keys.Curve, Exchange: a.Keys.Exchange.PublicKey().Bytes(), DryRuns: true})
 	})
 	mux.Handle("POST "+protocol.JoinPath, endpoint[protocol.Join, protocol.Update]{a, protocol.MaxRequest, a.screenSource, a.join})
 	mux.Handle("POST "+protocol.SyncPath, endpoint[protocol.Sync, protocol.Update]{a, protocol.MaxRequest, a.screenStranger, a.sync})

@@ -51,7 +51,7 @@ func (s *Signed) Expels(c cert.Certificate) bool {
 	if !slices.Contains(s.Lineage, c.Issuer()) {
 		return false
 	}
-	if s.Grants.exceededBy(c) {
+	if s.exceedsGrant(c) {
 		return true
 	}
 	key, found := hex.EncodeToString(c.PublicKey()), s.expulsions.byName[c.Name()]

@@ -3,8 +3,11 @@ package policy
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/pki"
 )
 
 // Grant describes a machine whose groups have been set, so that its earlier certificates with others are refused even if they are not on record.
@@ -38,9 +41,17 @@ func (all Grants) Merge(more Grants) {
 	}
 }
 
-func (all Grants) exceededBy(c cert.Certificate) bool {
-	return len(c.Networks()) > 0 && slices.ContainsFunc(all[c.Networks()[0].Addr()], func(g Grant) bool {
-		return g.Name == c.Name() && c.NotBefore().Unix() <= g.At &&
-			slices.ContainsFunc(c.Groups(), func(group string) bool { return !slices.Contains(g.Groups, group) })
-	})
+// exceedsGrant reports whether c has a group that its machine has lost since c was signed.
+func (p *Policy) exceedsGrant(c cert.Certificate) bool {
+	if len(c.Networks()) == 0 {
+		return false
+	}
+	addr, signed := c.Networks()[0].Addr(), c.NotBefore().Unix()
+	// The fleet backdates what it signs, so a certificate from just after a grant passes for one from before it, until the host
+	// has the next policy. A lighthouse may be the only one that can bring that, so its certificate is taken to be backdated.
+	if p.Rules.IsLighthouse(addr) {
+		signed = c.NotBefore().Add(pki.ClockSlack + time.Second).Unix()
+	}
+	g := p.Grants.Find(addr, c.Name())
+	return g != nil && signed <= g.At && slices.ContainsFunc(c.Groups(), func(group string) bool { return !slices.Contains(g.Groups, group) })
 }

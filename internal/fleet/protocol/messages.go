@@ -34,6 +34,8 @@ const (
 type Hello struct {
 	Curve    cert.Curve `json:"curve"`
 	Exchange []byte     `json:"exchange"` // the authority's Diffie-Hellman public key
+	// DryRuns says that it knows Join.DryRun. 0.2.0 would take that for a real join.
+	DryRuns bool `json:"dry_runs,omitempty"`
 }
 
 // Join asks for a place in the fleet. Repeating it with the same key changes nothing more.
