@@ -167,3 +167,20 @@ func TestServeRefusesWhatCannotWork(t *testing.T) {
 	}
 	emptyRig(t).refuses("has no ca.crt", "serve")
 }
+
+func TestTrustDatabaseKeepsACAThatAHostKnowsOf(t *testing.T) {
+	t.Parallel()
+	r, ca := newRig(t), read(t, newRig(t).file("ca.crt"))
+	write(t, r.file("other-cas.pem"), ca)
+	north := r.serve().lighthouse()
+	r.add("server").start()
+	r.put("other-cas.pem", "# none now\n")
+	r.run("trust")
+	backup := r.backUp()
+	r.put("other-cas.pem", ca+read(t, newRig(t).file("ca.crt")))
+	r.run("trust")
+	r.restoreWithoutLedger(backup, north)
+	if r.awaitSigning(); len(r.policy().Trusted) != 3 {
+		t.Errorf("%d CAs are trusted", len(r.policy().Trusted))
+	}
+}

@@ -77,7 +77,7 @@ func compose(tx *store.Tx, trust *store.Trust, authorities []config.HostPort, no
 		}
 		if ca.State != store.CAForeign {
 			p.Lineage = append(p.Lineage, ca.Fingerprint)
-		} else if ca.Added.Unix() > 0 {
+		} else if ca.AddedByCommand() {
 			p.Added[ca.Fingerprint] = ca.Added
 		}
 	}

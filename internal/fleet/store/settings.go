@@ -77,10 +77,16 @@ func (t *Trust) In(state CAState) *CA {
 	return nil
 }
 
-// Has reports whether a CA is among them, in any state.
-func (t *Trust) Has(fingerprint string) bool {
-	return slices.ContainsFunc(t.CAs, func(ca CA) bool { return ca.Fingerprint == fingerprint })
+// Find returns the CA with a fingerprint, in any state, or nil.
+func (t *Trust) Find(fingerprint string) *CA {
+	if i := slices.IndexFunc(t.CAs, func(ca CA) bool { return ca.Fingerprint == fingerprint }); i >= 0 {
+		return &t.CAs[i]
+	}
+	return nil
 }
+
+// Has reports whether a CA is among them, in any state.
+func (t *Trust) Has(fingerprint string) bool { return t.Find(fingerprint) != nil }
 
 // HasLeft reports whether a CA was the fleet's own before the one that is signing.
 func (t *Trust) HasLeft(c cert.Certificate) bool {

@@ -15,7 +15,7 @@ import (
 // lifeOfCA has the states of a CA of the fleet's own, in their order.
 var lifeOfCA = []CAState{CANext, CASigning, CAFormer, CARetired}
 
-// mergeTrust takes the other CAs from the later of two copies, but for those that either has dropped since. The fleet's own never go back to an earlier state.
+// mergeTrust keeps, for each CA of others, the last addition or drop that either copy has. The fleet's own never go back to an earlier state.
 func (tx *Tx) mergeTrust(theirs *Trust) error {
 	ours, err := get[Trust](tx, settings, trustID)
 	switch {
@@ -31,8 +31,13 @@ func (tx *Tx) mergeTrust(theirs *Trust) error {
 	return tx.PutTrust(ours)
 }
 
-// casOf returns what a policy tells of the fleet's own CAs, which is neither their keys nor which one signs.
+// casOf returns what a policy tells of the CAs, which is neither their keys nor which one signs.
 func (t *Trust) casOf(p *policy.Signed) (cas []CA) {
+	for _, c := range p.Trusted {
+		if added, foreign := p.Added[pki.Fingerprint(c)]; foreign {
+			cas = append(cas, CA{Certificate: pki.EncodeCerts(c), Fingerprint: pki.Fingerprint(c), State: CAForeign, Added: added})
+		}
+	}
 	signing := slices.Index(p.Lineage, t.In(CASigning).Fingerprint)
 	for i, fingerprint := range p.Lineage {
 		trusted := slices.IndexFunc(p.Trusted, func(c cert.Certificate) bool { return pki.Fingerprint(c) == fingerprint })
@@ -51,10 +56,11 @@ func (t *Trust) casOf(p *policy.Signed) (cas []CA) {
 
 func (t *Trust) mergeCAs(cas []CA) {
 	for _, theirs := range cas {
-		switch i := slices.IndexFunc(t.CAs, func(ca CA) bool { return ca.Fingerprint == theirs.Fingerprint }); {
+		switch ours := t.Find(theirs.Fingerprint); {
 		case theirs.State == CAForeign:
-		case i >= 0:
-			t.CAs[i].merge(theirs)
+			t.mergeAddition(theirs)
+		case ours != nil:
+			ours.merge(theirs)
 		default:
 			t.CAs = append(t.CAs, theirs)
 			slices.SortStableFunc(t.CAs, func(a, b CA) int { return a.begins().Compare(b.begins()) })
@@ -62,6 +68,21 @@ func (t *Trust) mergeCAs(cas []CA) {
 	}
 	t.chooseSigning()
 }
+
+// mergeAddition passes over a CA that was only in the directory as the database was filled, since that may be an old copy.
+func (t *Trust) mergeAddition(theirs CA) {
+	switch ours := t.Find(theirs.Fingerprint); {
+	case !theirs.AddedByCommand() || !theirs.Added.After(t.Dropped[theirs.Fingerprint]):
+	case ours == nil:
+		t.CAs = append(t.CAs, theirs)
+		delete(t.Dropped, theirs.Fingerprint)
+	case ours.State == CAForeign && theirs.Added.After(ours.Added):
+		ours.Added = theirs.Added
+	}
+}
+
+// AddedByCommand is false of a foreign CA that the fleet has trusted from its beginning.
+func (ca *CA) AddedByCommand() bool { return ca.Added.Unix() > 0 }
 
 func (ca *CA) merge(other CA) {
 	ca.Certificate = cmp.Or(ca.Certificate, other.Certificate)
