@@ -10,14 +10,18 @@ import (
 // Covers reports whether c has the name of other, and all its groups and networks.
 // A version 1 certificate needs no IPv6, which its version 2 partner carries.
 func Covers(c, other cert.Certificate) bool {
+	return hasAll(c.Groups(), other.Groups()) && CoversButForGroups(c, other)
+}
+
+// CoversButForGroups is Covers for the name and the networks alone.
+func CoversButForGroups(c, other cert.Certificate) bool {
 	hasNetworks := func(have, want []netip.Prefix) bool {
 		if c.Version() == cert.Version1 {
 			want = slices.DeleteFunc(slices.Clone(want), IsIPv6)
 		}
 		return hasAll(have, want)
 	}
-	return c.Name() == other.Name() && hasAll(c.Groups(), other.Groups()) &&
-		hasNetworks(c.Networks(), other.Networks()) && hasNetworks(c.UnsafeNetworks(), other.UnsafeNetworks())
+	return c.Name() == other.Name() && hasNetworks(c.Networks(), other.Networks()) && hasNetworks(c.UnsafeNetworks(), other.UnsafeNetworks())
 }
 
 // SameRights reports whether two certificates cover each other, and have the same first address.

@@ -8,8 +8,6 @@
 
 **Fix.** They are dropped only once the authority has been able to renew for a minute.
 
-**Tried or considered.** The first fix gave that minute after a restore too. A host that had been revoked and forgotten since the backup was then renewed, as no ledger still had its row. An old database now drops such rows as it catches up.
-
-**Cost.** After a long outage that ends in a restore, lapsed ephemeral hosts must join again.
+**Tried or considered.** The first fix gave that minute after a restore too. A host that had been revoked and forgotten since the backup was then renewed, as no ledger still had its row. An old database then dropped all such rows as it caught up, which was [the next bug](restore-forgets-running-spot-hosts.md).
 
 **Test.** `TestAnEphemeralHostOutlastsAnOutageOfTheAuthority`, `TestARestoreRevivesNoEphemeralHostThatWasRevokedAndForgotten`.

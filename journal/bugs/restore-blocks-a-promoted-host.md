@@ -1,11 +1,17 @@
-# A restore blocks a host that has gained a group
+# A restore blocked a host that had gained a group
 
 **Found by** a tester, a model, at dd8a1f9f. Script: `t-fleet-restore-blocks-a-promoted-host`.
 
 **How it showed.** With a lighthouse off, a restored authority blocked a sound certificate, and the host had no tunnel. With `--trust-database`, the group was silently lost.
 
-**Cause.** The certificate is learned into an old row, which denies its new group. That is published before the round ends.
+**Cause.** The certificate was learned into an old row, which denied its new group. That was published before the round had ended, and hosts never forget an entry.
+Once a policy's grants were merged, the script passed. But no policy has the grant of an ephemeral host, or one from 0.2.0, and after a failover the directory can bring the certificate first.
+With `--trust-database` the grant came back, but the row kept its old certificate, which the host was then sent.
 
-**Open.** No fix was tried, for lack of time. A policy's grants have since come to be merged, which should spare a host whose grant is handed back first.
+**Fix.** A database that may be old records such a certificate, and judges it as the round ends. A host that shows the certificate of a grant which is later than its row keeps it.
 
-**Test.** `TestAnOldRowDoesNoHarmToAPromotedHost`, an expected failure. It drives the store alone, with no policy's grant handed back first.
+**Cost.** While a round waits, a group that `nebula-cert` has added for a joined host is not yet blocked.
+
+**Considered.** Signing anew from the policy's grant would also serve a host that has expired meanwhile. But that grant is the union over a machine's keys, and could give more than the operator chose.
+
+**Tests.** `TestAnOldRowDoesNoHarmToAPromotedHost`, `TestAGroupThatNoLedgerHasGrantedIsBlockedAsTheRoundEnds`, `TestAnOldDatabaseBlocksNoHostForAGroup` and `TestTrustDatabaseTakesNoGroupFromARunningHost`.

@@ -1,11 +1,16 @@
-# A restore forgets running ephemeral hosts
+# A restore forgot running ephemeral hosts
 
 **Found by** a tester, a model, at dd8a1f9f. Script: `t-fleet-restore-forgets-running-spot-hosts`.
 
 **How it showed.** After an outage longer than its certificate, a restore dropped a running host, and gave its address away.
 
-**Cause.** `EndRound` and `Merge` drop lapsed rows with no `dropGrace`.
+**Cause.** Each ledger dropped lapsed rows by its own clock, so it could not say whether such a host had been revoked, or its address leased again. An old database therefore dropped them all.
 
-**Open.** No fix was tried, for lack of time. A plain grace is unsafe: the ledgers cannot say whether such a host was revoked, or its address leased again.
+**Fix.** The authority notes up to when it has dropped rows, in a row that the ledgers keep. They drop no later one. After a restore, only the rows up to that time go at once, and the others get the usual minute.
+The time is sent with a last page alone, or a ledger could drop a revoked host before it had the note.
 
-**Test.** `TestARestoreLeavesASpotHostTheTimeToRenew`, an expected failure.
+**Tried or considered.** [A plain grace](outage-forgets-running-spot-hosts.md) revived a revoked host. Keeping lapsed rows for a week would do too, but every start hands the whole ledger back, and spot hosts come by the thousand.
+
+**Limit.** Every lapsed host is still dropped after `--trust-database`, or if a lighthouse runs 0.2.0, as nothing then says what was revoked.
+
+**Tests.** `TestARestoreForgetsNoEphemeralHostThatLapsedInTheOutage`, `TestARestoreLeavesASpotHostTheTimeToRenew` and `TestALedgerDropsOnlyWhatTheAuthorityHasForgotten`.

@@ -1,11 +1,13 @@
 package fleetcmd
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
 )
 
@@ -95,4 +97,61 @@ func TestTheNameOfARelayThatHasLapsedIsGuarded(t *testing.T) {
 	hop.await("forgotten", func() bool { return !r.row("hop").Joined })
 	_, err := r.applicant(token).join(t.Context(), "Hop")
 	wantError(t, err, "is in the shared rules")
+}
+
+func TestTrustDatabaseTakesNoGroupFromARunningHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, pc := r.lighthouse(), r.add("pc", "--groups", "render").start()
+	backup := r.backUp()
+	nextSecond()
+	r.run("groups", "pc", "render,gpu")
+	r.restoreWithoutLedger(backup, north)
+	if r.awaitSigning(); !slices.Contains(r.row("pc").Groups, "gpu") || r.policy().Blocks(pc.cert()) {
+		t.Errorf("it is %+v, and the blocklist is %q", r.row("pc"), r.policy().Blocklist)
+	}
+}
+
+// No policy has an ephemeral host's groups, so only the ledger can tell.
+func TestAnOldDatabaseBlocksNoHostForAGroup(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, south := r.twoLighthouses()
+	pc, backup := r.add("pc", "--ephemeral", "--groups", "render").start(), r.backUp()
+	north.stop()
+	r.run("groups", "pc", "render,gpu")
+	south.stop()
+	promoted := pc.cert()
+	r.restore(backup).serve()
+	north.launch()
+	pc.await("heard by an authority that publishes", func() bool {
+		return r.row("pc").Online && slices.ContainsFunc(query(r, (*store.Tx).Authorities), func(a *store.Authority) bool {
+			return a.Phase == store.CatchingUp && a.Published > 0
+		})
+	})
+	south.launch()
+	if r.run("groups", "south", ""); !north.admits(promoted) {
+		t.Error("its certificate has been blocked")
+	}
+}
+
+func TestARestoreForgetsNoEphemeralHostThatLapsedInTheOutage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.lighthouse()
+	early := r.add("early", "--ephemeral")
+	backup := r.backUp()
+	late := r.add("late", "--ephemeral")
+	thief, held := r.joinByHand("thief", "--ephemeral")
+	r.run("revoke", "thief")
+	r.restore(backup).ahead.Store(int64(2 * ephemeralLifetime))
+	r.serve().awaitSigning()
+	for _, h := range []*host{early, late} {
+		if !r.row(h.cert().Name()).Joined {
+			t.Fatalf("%s is forgotten", h.cert().Name())
+		}
+		h.renew(2 * ephemeralLifetime)
+	}
+	_, err := thief.Sync(t.Context(), held)
+	wantError(t, err, "has been revoked")
 }

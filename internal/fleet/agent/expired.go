@@ -81,12 +81,12 @@ func (r *renewal) run(ctx context.Context) error {
 
 func (r *renewal) sync(ctx context.Context, wait bool) error {
 	report := r.state.report(r.version)
-	report.Wait = wait
+	report.Time, report.Wait = time.Now().UTC(), wait
 	update, err := r.witness.sync(ctx, r.client, r.state, report)
 	if err != nil || !update.HasNews() {
 		return cmp.Or(err, errNotRenewed)
 	}
-	r.witness.add(ctx, update.Records)
+	r.witness.add(ctx, update)
 	next, err := r.state.updated(update)
 	r.state = cmp.Or(next, r.state)
 	return err

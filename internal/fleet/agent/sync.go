@@ -88,7 +88,7 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 		s.confirmed = true
 		signal(s.synced)
 	}
-	s.witness.add(ctx, update.Records) // which waits for the disk
+	s.witness.add(ctx, update) // which waits for the disk
 	if err := cmp.Or(err, lookupErr); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -87,12 +88,13 @@ func (w *witness) handBack(ctx context.Context, client *protocol.Client) (unsent
 }
 
 // add takes the records of an update, which may be none.
-func (w *witness) add(ctx context.Context, records []protocol.Record) {
+func (w *witness) add(ctx context.Context, u *protocol.Update) {
 	if w.ledger == nil {
 		return
 	}
-	if len(records) > 0 {
-		if err := w.ledger.Add(ctx, records, time.Now()); err != nil {
+	if len(u.Records) > 0 {
+		now := time.Now().Unix()
+		if err := w.ledger.Add(ctx, u.Records, min(now, *cmp.Or(u.Forgotten, &now))); err != nil {
 			w.fail(err)
 			return
 		}

@@ -70,6 +70,9 @@ func (a *authority) catchUp(tx *store.Tx) (standing, error) {
 		}
 		if !answers.Complete() {
 			a.Log.Warn("The database is trusted without the word of every lighthouse", "silent", answers.Silent, "emptied", answers.Emptied)
+			if err := tx.NoteForgotten(a.Now().Unix()); err != nil { // for all that the others know
+				return standing{}, err
+			}
 		}
 		if err := tx.EndRound(round, a.Now()); err != nil {
 			return standing{}, err

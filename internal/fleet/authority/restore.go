@@ -27,13 +27,15 @@ type invitation struct {
 	// behind says that the database has been at that position, and so has whatever a damaged record said.
 	behind bool
 	copied bool // see Sync.LedgerCopied
+	// ownClock says that it drops the records that lapse without waiting for Update.Forgotten.
+	ownClock bool
 	// The records that have come so far.
 	opened, damaged int
 }
 
 // invitation is told whether the database has been at the ledger's position.
 func (r *syncRequest) invitation(round store.Round, included bool) invitation {
-	return invitation{round: round.ID, position: *r.Ledger, behind: included && *r.Ledger != 0, copied: r.LedgerCopied}
+	return invitation{round: round.ID, position: *r.Ledger, behind: included && *r.Ledger != 0, copied: r.LedgerCopied, ownClock: r.Time.IsZero()}
 }
 
 func (i invitation) answer() store.Answer {
@@ -180,7 +182,11 @@ func (a *authority) takePage(ctx context.Context, from caller, r *protocol.Resto
 		a.Log.Warn("A lighthouse's ledger has damaged records", "from", from.addr, "count", i.damaged)
 	}
 	err := a.Store.Update(ctx, func(tx *store.Tx) error {
-		if err := a.mergeRows(tx, from, rows); err != nil || !protocol.IsLastPage(r.Records) {
+		err := a.mergeRows(tx, from, rows)
+		if err == nil && i.ownClock {
+			err = tx.NoteForgotten(a.Now().Unix())
+		}
+		if err != nil || !protocol.IsLastPage(r.Records) {
 			return err
 		}
 		return a.putAnswer(tx, from, i.round, i.answer())

@@ -171,9 +171,10 @@ func (a *authority) addPage(tx *store.Tx, u *protocol.Update, r *syncRequest) er
 		u.Records = append(u.Records, protocol.Record{ID: id, Seq: rows[i].Seq, Until: rows[i].DropAt, Sealed: a.Keys.Seal(recordLabel(id), plain)})
 		seq, size = rows[i].Seq, size+len(plain)
 	}
-	if len(u.Records) == len(rows) && len(rows) < store.PageRows {
+	if u.Forgotten = new(int64); len(u.Records) == len(rows) && len(rows) < store.PageRows {
 		a.witnesses.sent(r.from.id(), lastPage{seq, tx.Head()})
 		a.witnesses.hear(r.from, *r.Ledger) // the page may be empty
+		*u.Forgotten, err = tx.Forgotten()  // only now has the ledger the row that says so
 	}
-	return nil
+	return err
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -77,8 +76,8 @@ func (l *Ledger) Empty() bool { return l.empty }
 // Copied reports whether the file is a copy to which nothing has been added. The original may have had more.
 func (l *Ledger) Copied() bool { return l.writtenIn != "" && l.writtenIn != l.file }
 
-// Add stores records in the place of those with the same IDs, and drops those whose time is up.
-func (l *Ledger) Add(ctx context.Context, records []protocol.Record, now time.Time) error {
+// Add stores records in the place of those with the same IDs, and drops those whose time was up by a Unix time.
+func (l *Ledger) Add(ctx context.Context, records []protocol.Record, forgotten int64) error {
 	tx, err := l.db.BeginTx(ctx, nil)
 	if err != nil {
 		return err
@@ -91,8 +90,8 @@ func (l *Ledger) Add(ctx context.Context, records []protocol.Record, now time.Ti
 		}
 		seq = r.Seq
 	}
-	const finish = `DELETE FROM records WHERE drop_at > 0 AND drop_at < $1; UPDATE position SET seq = $2; UPDATE written_in SET file = $3`
-	if _, err := tx.ExecContext(ctx, finish, now.Unix(), seq, l.file); err != nil {
+	const finish = `DELETE FROM records WHERE drop_at > 0 AND drop_at <= $1; UPDATE position SET seq = $2; UPDATE written_in SET file = $3`
+	if _, err := tx.ExecContext(ctx, finish, forgotten, seq, l.file); err != nil {
 		return err
 	}
 	if err := tx.Commit(); err != nil {

@@ -85,6 +85,8 @@ type Update struct {
 	Policy      []byte   `json:"policy,omitempty"`
 	Certificate string   `json:"certificate,omitempty"`
 	Records     []Record `json:"records,omitempty"` // for a lighthouse's ledger, in the order of Seq
+	// Forgotten comes with Records. The ledger keeps each whose Until is later than this Unix time. 0.2.0 sends none.
+	Forgotten *int64 `json:"forgotten,omitempty"`
 	// Invalid has the fingerprints that the database blocks, perhaps ahead of the policy, and those on record that have expired.
 	Invalid []string `json:"invalid,omitempty"`
 	// These ask for a Restore, because the host has something that the authority's database has lost.

@@ -90,8 +90,8 @@ func addressKey(addr netip.Addr) []byte {
 
 // PutHost adds or replaces a host.
 func (tx *Tx) PutHost(h *Host) error {
-	for i, c := range h.Issued {
-		h.Issued[i].Withheld = c.Withheld || slices.ContainsFunc(c.Groups, h.Denies)
+	if err := tx.withhold(h); err != nil {
+		return err
 	}
 	var dropAt int64
 	if h.Ephemeral() {
@@ -114,8 +114,34 @@ func (tx *Tx) PutHost(h *Host) error {
 		for _, addr := range c.Addrs {
 			exec(`INSERT INTO addresses VALUES ($1, $2) ON CONFLICT DO NOTHING`, addressKey(addr), h.ID)
 		}
-		if h.blocks(c) {
+		if h.blocks(c) && !h.awaitsJudgement(c) {
 			exec(`INSERT INTO blocked VALUES ($1, $2, $3)`, c.Fingerprint, c.Lapses().Unix(), h.ID)
+		}
+	}
+	return err
+}
+
+// withhold marks the certificates that have a group which their host is denied. Hosts never forget an entry of the blocklist,
+// so a database that may be old leaves that to EndRound: a command that it has lost may have granted the group.
+func (tx *Tx) withhold(h *Host) error {
+	if !slices.ContainsFunc(h.Issued, h.awaitsJudgement) {
+		return nil
+	}
+	if old, err := tx.mayBeOld(); err != nil || old {
+		return err
+	}
+	for i, c := range h.Issued {
+		h.Issued[i].Withheld = c.Withheld || h.exceeds(c)
+	}
+	return nil
+}
+
+// withholdAll is for the end of a round.
+func (tx *Tx) withholdAll() error {
+	all, err := tx.Hosts()
+	for _, h := range all {
+		if err == nil && slices.ContainsFunc(h.Issued, h.awaitsJudgement) {
+			err = tx.PutHost(h)
 		}
 	}
 	return err

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/fleet/policy"
-	"laneway/internal/knownbug"
 	"laneway/internal/pki/pkitest"
 )
 
@@ -44,27 +42,41 @@ func TestAnOldRowDoesNoHarmToAPromotedHost(t *testing.T) {
 		published = must(tx.PolicyBlocklist(now))
 		return err
 	})
-	var blocked, revoked error
 	if slices.Contains(published, ledger.Current.Fingerprint) {
-		blocked = errors.New("the first restore blocks the sound certificate")
+		t.Error("the first restore blocks the sound certificate")
 	}
-	knownbug.Always(t, "restore-blocks-a-promoted-host", blocked)
 
 	old, _ = member()
 	if rowAfter(t, old, func(tx *Tx) error { return errors.Join(tx.mergeHost(ledger), tx.Block(published)) }).ShutOut() {
-		revoked = errors.New("the second restore shuts the host out")
+		t.Error("the second restore shuts the host out")
 	}
-	knownbug.Always(t, "second-restore-revokes-a-promoted-host", revoked)
+}
+
+func endRound(tx *Tx, now time.Time) error {
+	return errors.Join(tx.PutRules(&policy.Rules{}), tx.EndRound(must(tx.BeginRound()), now))
+}
+
+func TestAGroupThatNoLedgerHasGrantedIsBlockedAsTheRoundEnds(t *testing.T) {
+	now := pkitest.NotBefore.Add(time.Hour)
+	h, wider := member("render", "admin")
+	rowAfter(t, h, func(tx *Tx) error {
+		h.Learn(wider, now)
+		err := errors.Join(tx.PutHost(h), endRound(tx, now))
+		if list := must(tx.PolicyBlocklist(now)); !slices.Equal(list, []string{h.Find(wider[0]).Fingerprint}) {
+			t.Errorf("the blocklist is %q", list)
+		}
+		return err
+	})
 }
 
 func TestARestoreLeavesASpotHostTheTimeToRenew(t *testing.T) {
 	h, _ := member()
 	h.Membership.Ephemeral = true
-	var symptom error
-	if rowAfter(t, h, func(tx *Tx) error {
-		return errors.Join(tx.PutRules(&policy.Rules{}), tx.EndRound(must(tx.BeginRound()), h.Lapses()))
-	}) == nil {
-		symptom = fmt.Errorf("%s is forgotten as the round ends", h.Current.Name)
+	lapses := h.Lapses().Unix()
+	for forgotten, want := range map[int64]bool{lapses - 1: true, lapses: false, 0: false} {
+		row := rowAfter(t, h, func(tx *Tx) error { return errors.Join(tx.NoteForgotten(forgotten), endRound(tx, h.Lapses())) })
+		if kept := row != nil; kept != want {
+			t.Errorf("it lapses at %d, and the fleet has forgotten up to %d, but kept is %v", lapses, forgotten, kept)
+		}
 	}
-	knownbug.Always(t, "restore-forgets-running-spot-hosts", symptom)
 }

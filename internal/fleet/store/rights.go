@@ -38,7 +38,14 @@ func (h *Host) Denies(group string) bool {
 // blocks reports whether one of the host's certificates belongs on the blocklist. What follows from the host's groups
 // is not stored, so an old copy of the row does no lasting harm to a certificate that a later command gave.
 func (h *Host) blocks(i Issued) bool {
-	return h.Revoked || i.Blocked || slices.ContainsFunc(i.Groups, h.Denies)
+	return h.Revoked || i.Blocked || h.exceeds(i)
+}
+
+func (h *Host) exceeds(i Issued) bool { return slices.ContainsFunc(i.Groups, h.Denies) }
+
+// awaitsJudgement reports whether only its groups speak against a certificate, and it has yet to be blocked for them.
+func (h *Host) awaitsJudgement(i Issued) bool {
+	return !h.Revoked && !i.Blocked && !i.Withheld && h.exceeds(i)
 }
 
 // Blocks reports whether a certificate of the host's key is on the blocklist, or would be once it is on record.
@@ -89,7 +96,7 @@ func (h *Host) Learn(certs []cert.Certificate, now time.Time) {
 	if slices.ContainsFunc(certs, h.Blocks) {
 		return
 	}
-	if h.Source == Reserved || h.Source == Recorded {
+	if h.Source == Reserved || h.Source == Recorded || h.promotedTo(certs) {
 		h.Assign(certs, begins(certs), Seen)
 		return
 	}
@@ -152,7 +159,20 @@ func (h *Host) Choose(certs []cert.Certificate, now time.Time) {
 
 // Lacks reports whether Learn would gain anything from the certificates that a host shows.
 func (h *Host) Lacks(certs []cert.Certificate) bool {
-	return slices.ContainsFunc(certs, func(c cert.Certificate) bool { return h.Find(c) == nil }) || h.succeededBy(certs)
+	return slices.ContainsFunc(certs, func(c cert.Certificate) bool { return h.Find(c) == nil }) || h.succeededBy(certs) || h.promotedTo(inForce(certs))
+}
+
+// promotedTo reports whether certs are those of a Grant that is later than the certificate on record, as one from a policy that was handed back is.
+func (h *Host) promotedTo(certs []cert.Certificate) bool {
+	if h.Grant == nil || !h.Grant.Changed.After(h.Changed) || slices.ContainsFunc(certs, h.Blocks) {
+		return false
+	}
+	held, err := h.Certs()
+	lacks := func(groups []string) bool {
+		return slices.ContainsFunc(h.Grant.Groups, func(g string) bool { return !slices.Contains(groups, g) })
+	}
+	return err == nil && lacks(h.Current.Groups) && !lacks(newest(certs).Groups()) && !begins(certs).Before(begins(held)) &&
+		pki.CoversButForGroups(newest(held), newest(certs)) && covers(certs, held)
 }
 
 // succeededBy reports whether certs come from a change of groups that a restored database has lost: a policy that

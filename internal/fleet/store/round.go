@@ -31,6 +31,14 @@ func (tx *Tx) Round() (Round, error) {
 	return *r, err
 }
 
+// mayBeOld reports whether the database has to catch up. One on which no authority has run does not, unless it is a backup.
+func (tx *Tx) mayBeOld() (bool, error) {
+	round, roundErr := tx.Round()
+	last, ballotErr := tx.ballot()
+	restored, err := tx.Restored()
+	return restored || !round.Over && last.Round != "", cmp.Or(roundErr, ballotErr, err)
+}
+
 // BeginRound puts a new round in the place of the latest.
 func (tx *Tx) BeginRound() (Round, error) {
 	r := Round{ID: rand.Text(), Server: tx.server}
@@ -58,14 +66,7 @@ func (tx *Tx) EndRound(r Round, now time.Time) error {
 		}
 	}
 	r.Over = true
-	if err := tx.putRound(r); err != nil || !restored {
-		return err
-	}
-	// An ephemeral host that has lapsed is gone from the ledgers, which cannot say that it was revoked or its address leased again.
-	if _, err := tx.DropExpired(now); err != nil {
-		return err
-	}
-	return tx.SetRestored(false)
+	return cmp.Or(tx.putRound(r), tx.forgetAgain(restored, now), tx.SetRestored(false), tx.withholdAll())
 }
 
 // EndWaivers takes the Unseen rows of a ledger. A lighthouse that was given up before one of them was

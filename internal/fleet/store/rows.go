@@ -98,9 +98,10 @@ func (tx *Tx) Unseen(rows []Row) ([]Row, error) {
 // Merge adds what a row from another copy of the database knows. The order and the age of the rows
 // do not matter: none undoes a revocation, gives a token a use back, or replaces a later setting.
 func (tx *Tx) Merge(r Row, now time.Time) error {
+	if forgotten, err := tx.hasForgotten(r, now); err != nil || forgotten {
+		return err
+	}
 	switch {
-	case r.DropAt != 0 && r.DropAt <= now.Unix():
-		return nil
 	case r.Table == hosts:
 		return decodeTo(r, tx.mergeHost)
 	case r.Table == tokens:
@@ -119,6 +120,8 @@ func (tx *Tx) Merge(r Row, now time.Time) error {
 		return decodeTo(r, tx.mergeHearsay)
 	case r.ID == ballotID:
 		return decodeTo(r, tx.mergeBallot)
+	case r.ID == forgottenID:
+		return decodeTo(r, tx.NoteForgotten)
 	}
 	return nil
 }
@@ -152,16 +155,4 @@ func (tx *Tx) mergeToken(theirs *Token) error {
 		theirs.Used, theirs.Withdrawn = max(theirs.Used, ours.Used), theirs.Withdrawn || ours.Withdrawn
 	}
 	return tx.PutToken(theirs)
-}
-
-// DropExpired forgets ephemeral hosts whose certificates have lapsed, and old tokens. It returns the number of hosts.
-func (tx *Tx) DropExpired(now time.Time) (int, error) {
-	dropped, err := column[string](tx, `DELETE FROM hosts WHERE drop_at > 0 AND drop_at <= $1 RETURNING id`, now.Unix())
-	if err != nil {
-		return 0, err
-	}
-	if err := tx.exec(`DELETE FROM tokens WHERE drop_at <= $1`, now.Unix()); err != nil {
-		return 0, err
-	}
-	return len(dropped), tx.exec(`DELETE FROM changes WHERE seq < (SELECT max(seq) FROM changes WHERE seq < $1)`, time.Now().Add(-changeMemory).UnixMicro())
 }

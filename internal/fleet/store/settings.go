@@ -26,6 +26,7 @@ const (
 	ballotID    = "ballot"
 	hearsayID   = "hearsay"
 	returnedID  = "returned"
+	forgottenID = "forgotten"
 )
 
 // ErrEmpty says that no authority has yet set the database up.
