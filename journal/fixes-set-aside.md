@@ -11,7 +11,5 @@ So the tree went back to c63caf53, with only [one later fix](bugs/nebulas-thread
 
 The testers were models, and showed each on real daemons.
 
-- A restore can forget a running ephemeral host. With `--trust-database` it can lose a group. A failed `fleet groups` still cuts the host off.
-- An expired host never learns that the authority has moved.
 - A lighthouse that has just started fails musl's search list, and denies the name of a host that renewed meanwhile.
 - Opening a Nebula's NAT reports an address that `local_allow_list` forbids, and misses NATs on 100.64/10. An idle Nebula's path is not watched after an outage.

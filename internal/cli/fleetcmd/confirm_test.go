@@ -2,12 +2,16 @@ package fleetcmd
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/fleet/store"
 )
@@ -138,4 +142,56 @@ func TestALedgerBesideTheDatabaseConfirmsNoHostsPolicy(t *testing.T) {
 	})
 	_, err := starting.Sync(t.Context(), report)
 	wantError(t, err, "let south reach the authority")
+}
+
+// stallLedger leaves a lighthouse connected and unable to store anything, as a full disk does.
+func (h *host) stallLedger() (resume func()) {
+	h.changing.Lock()
+	resume = sync.OnceFunc(h.changing.Unlock)
+	h.rig.t.Cleanup(resume)
+	return resume
+}
+
+func TestADemotionThatNoLedgerCanStoreCutsNoHostOff(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"groups", "cert sign"} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t).serve()
+			north, pc := r.lighthouse(), r.add("pc", "--groups", "render,gpu").start()
+			args, old := []string{"fleet", "--dir", r.dir, "groups", "pc", "render,staff"}, pc.cert()
+			if command == "cert sign" {
+				args = []string{
+					"cert", "sign", "--ca-crt", r.file("ca.crt"), "--ca-key", r.file("ca.key"), "--out-crt", pc.file("new"), "--name", "pc", "--groups", "render,staff",
+					"--networks", old.Networks()[0].String(), "--in-pub", write(t, pc.file("pub"), string(cert.MarshalPublicKeyToPEM(old.Curve(), old.PublicKey()))),
+				}
+			}
+			resume := north.stallLedger()
+			_, err := laneway(t.Context(), args...)
+			if wantError(t, err, "let north reach the authority"); !pc.admits(pc.cert()) {
+				t.Fatal("its certificate is blocked, and it has no other")
+			}
+			resume()
+			r.awaitEveryLedger()
+			r.must(slices.Concat(args, map[string][]string{"cert sign": {"--duration", "100h"}}[command])...)
+			pc.await("demoted", func() bool { return slices.Contains(pc.cert().Groups(), "staff") && pc.admits(pc.cert()) && !pc.admits(old) })
+		})
+	}
+}
+
+func TestADemotedHostNeedsNoLedgerToGetItsCertificate(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, pc := r.lighthouse(), r.add("pc", "--groups", "render,gpu")
+	r.run("groups", "pc", "render")
+	north.stop()
+	f, err := open(r.command())
+	check(t, err)
+	check(t, errors.Join(f.Store.Update(t.Context(), func(tx *store.Tx) error { // as if the lighthouse had missed the command's last step
+		h, err := tx.HostFor(pc.cert())
+		h.SetGrant(h.Current.Groups, time.Now())
+		return errors.Join(err, tx.PutHost(h))
+	}), f.Store.Close()))
+	pc.launch()
+	pc.await("given its certificate", func() bool { return len(pc.cert().Groups()) == 1 })
 }

@@ -95,6 +95,28 @@ func (a Admin) sign(ctx context.Context, host string, f func(trust *store.Trust,
 
 // SetGroups gives a machine a certificate with other groups. Those of all its keys that have a group which it loses are then blocked.
 func (a Admin) SetGroups(ctx context.Context, keys *keyring.Keyring, host string, groups []string) (*store.Host, int64, error) {
+	regroup := func(trust *store.Trust, h *store.Host) error {
+		return keys.Reissue(trust, h, a.Now(), func(subject *cert.TBSCertificate) { subject.Groups = groups })
+	}
+	successors := map[string][]cert.Certificate{} // by the fingerprint that they replace
+	if _, _, err := a.sign(ctx, host, func(trust *store.Trust, h *store.Host, inUse bool) error {
+		if !inUse && h.Membership == nil {
+			return nil
+		}
+		next := *h
+		if !slices.Equal(h.Current.Groups, groups) {
+			if err := regroup(trust, &next); err != nil {
+				return err
+			}
+		}
+		certs, err := next.Certs()
+		if successors[h.Current.Fingerprint] = certs; err == nil {
+			h.Prepare(certs, a.Now())
+		}
+		return err
+	}); err != nil {
+		return nil, 0, err
+	}
 	return a.sign(ctx, host, func(trust *store.Trust, h *store.Host, inUse bool) error {
 		if h.SetGrant(groups, a.Now()); !inUse && h.Membership == nil {
 			return nil
@@ -102,11 +124,14 @@ func (a Admin) SetGroups(ctx context.Context, keys *keyring.Keyring, host string
 		for i, earlier := range h.Issued { // for good, as they have a successor
 			h.Issued[i].Blocked = earlier.Blocked || slices.ContainsFunc(earlier.Groups, func(g string) bool { return !slices.Contains(groups, g) })
 		}
-		if slices.Equal(h.Current.Groups, groups) {
-			h.Source, h.Changed = store.Chosen, a.later(h.Changed)
-			return nil
+		certs := successors[h.Current.Fingerprint]
+		if certs == nil || slices.ContainsFunc(certs, h.Withholds) || slices.ContainsFunc(certs, h.Blocks) { // another change has come between
+			return regroup(trust, h)
 		}
-		return keys.Reissue(trust, h, a.Now(), func(subject *cert.TBSCertificate) { subject.Groups = groups })
+		h.Prune(a.Now())
+		h.Assign(certs, a.Now(), store.Chosen)
+		h.Prepared = true
+		return nil
 	})
 }
 

@@ -98,12 +98,12 @@ func holders(tx *store.Tx, c cert.Certificate, except func(*store.Host) bool) (n
 
 // Assign makes the certificates of "cert sign" those of their key, and returns what the operator should be warned of.
 func (a Admin) Assign(ctx context.Context, certs []cert.Certificate) (warnings []string, err error) {
+	prepared, err := a.prepare(ctx, certs)
+	if err != nil {
+		return nil, err
+	}
 	err = a.record(ctx, [][]cert.Certificate{certs}, func(tx *store.Tx, h *store.Host, certs []cert.Certificate) (err error) {
-		c := certs[len(certs)-1]
-		if h.Certificate != "" && h.ShutOut() {
-			return fmt.Errorf("the key of %s has been revoked: sign a new one", describe(h))
-		}
-		if warnings, err = a.checkClashes(tx, h.ID, c); err != nil {
+		if warnings, err = a.checkAssignable(tx, h, certs); err != nil {
 			return err
 		}
 		if h.Membership != nil {
@@ -112,6 +112,7 @@ func (a Admin) Assign(ctx context.Context, certs []cert.Certificate) (warnings [
 		if h.Choose(certs, a.Now()); slices.ContainsFunc(certs, h.Blocks) {
 			return errors.New("this very certificate has been signed before, and is blocked: choose another --duration")
 		}
+		h.Prepared = prepared
 		demoted, err := a.limitOtherKeys(tx, h)
 		if demoted {
 			warnings = append(warnings, fmt.Sprintf("the other keys of %s lose the groups that this certificate lacks", describe(h)))
@@ -119,6 +120,26 @@ func (a Admin) Assign(ctx context.Context, certs []cert.Certificate) (warnings [
 		return err
 	})
 	return warnings, err
+}
+
+// prepare has a ledger store certificates that are for a host which has joined, and reports whether they are.
+func (a Admin) prepare(ctx context.Context, certs []cert.Certificate) (bool, error) {
+	h, err := store.Read(ctx, a.Store, func(tx *store.Tx) (*store.Host, error) { return tx.HostFor(certs[0]) })
+	if err != nil || h.Membership == nil {
+		return false, err
+	}
+	return true, a.record(ctx, [][]cert.Certificate{certs}, func(tx *store.Tx, h *store.Host, certs []cert.Certificate) error {
+		_, err := a.checkAssignable(tx, h, certs)
+		h.Prepare(certs, a.Now())
+		return err
+	})
+}
+
+func (a Admin) checkAssignable(tx *store.Tx, h *store.Host, certs []cert.Certificate) (warnings []string, err error) {
+	if h.Certificate != "" && h.ShutOut() {
+		return nil, fmt.Errorf("the key of %s has been revoked: sign a new one", describe(h))
+	}
+	return a.checkClashes(tx, h.ID, certs[len(certs)-1])
 }
 
 // limitOtherKeys holds the other keys of a machine that has joined to the groups of h, and reports whether one loses any.

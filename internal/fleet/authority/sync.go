@@ -199,15 +199,17 @@ func (a *authority) news(ctx context.Context, r *syncRequest, s standing) (updat
 
 // addCertificate gives out none that a restore would forget, since a revocation would then miss it.
 func (a *authority) addCertificate(ctx context.Context, u *protocol.Update, r *syncRequest) error {
-	if confirmed, _ := a.confirmed.load(); r.host.Certificate == r.Certificate || confirmed < r.unconfirmed {
+	if confirmed, _ := a.confirmed.load(); r.host.Certificate == r.Certificate || confirmed < r.unconfirmed && !r.host.Prepared {
 		return nil
 	}
 	return a.Store.View(ctx, func(tx *store.Tx) (err error) {
 		if err := r.readHost(tx); err != nil {
 			return err
 		}
-		if r.unconfirmed, err = tx.HostSeq(r.host.ID); err != nil {
-			return err
+		if r.unconfirmed = 0; !r.host.Prepared {
+			if r.unconfirmed, err = tx.HostSeq(r.host.ID); err != nil {
+				return err
+			}
 		}
 		if r.withheld = admin.CheckCaughtUp(tx); r.withheld == nil {
 			r.withheld = admin.CheckConfirmed(tx, r.unconfirmed)

@@ -21,6 +21,8 @@ type Host struct {
 	Current Issued `json:"current"`
 	// Source says how they came to be the host's.
 	Source Source `json:"source,omitempty"`
+	// Prepared says that a ledger had them on record before they became the host's, so that it need not wait for one.
+	Prepared bool `json:"prepared,omitempty"`
 	// Grant is nil until the host's groups are changed.
 	Grant *Grant `json:"grant,omitempty"`
 	// Issued has every certificate that is known for the key, until a renewal finds it expired.
@@ -130,6 +132,7 @@ func (h *Host) Assign(certs []cert.Certificate, signed time.Time, source Source)
 	certs = pki.ByVersion(certs)
 	h.RecordSigned(signed, certs...)
 	h.Certificate, h.Current, h.Source, h.Changed = pki.EncodeCerts(certs...), describe(newest(certs)), source, Later(signed, h.Changed)
+	h.Prepared = false
 }
 
 // Later returns the time of a change that must outrank an earlier one, whatever the clock says.
@@ -155,6 +158,7 @@ func (h *Host) Ephemeral() bool { return h.Membership != nil && h.Membership.Eph
 func (h *Host) merge(other *Host) {
 	if other.Changed.After(h.Changed) {
 		h.Certificate, h.Current, h.Source, h.Changed = other.Certificate, other.Current, other.Source, other.Changed
+		h.Prepared = other.Prepared
 	}
 	if other.Grant.outranks(h.Grant) {
 		h.Grant = other.Grant

@@ -147,14 +147,28 @@ func (h *Host) Choose(certs []cert.Certificate, now time.Time) {
 	case h.Membership != nil && slices.Equal(describe(c).Addrs, h.Current.Addrs):
 		h.SetGrant(c.Groups(), now)
 	case h.managed():
-		groups := slices.Clone(c.Groups())
-		for _, i := range h.Issued {
-			groups = append(groups, slices.DeleteFunc(slices.Clone(i.Groups), h.Denies)...)
-		}
-		slices.Sort(groups)
-		h.SetGrant(slices.Compact(groups), now)
+		h.widen(c.Groups(), now)
 	}
 	h.Assign(h.WithPartner(certs, now), now, Chosen)
+}
+
+// widen grants some groups beside those that the host has.
+func (h *Host) widen(more []string, now time.Time) {
+	groups := slices.Clone(more)
+	for _, i := range h.Issued {
+		groups = append(groups, slices.DeleteFunc(slices.Clone(i.Groups), h.Denies)...)
+	}
+	slices.Sort(groups)
+	h.SetGrant(slices.Compact(groups), now)
+}
+
+// Prepare records the certificates that a command is about to give the host, and takes nothing from it.
+// Only once a ledger has them can its own be blocked, or it might be left with none.
+func (h *Host) Prepare(certs []cert.Certificate, now time.Time) {
+	if groups := newest(certs).Groups(); slices.ContainsFunc(groups, h.Denies) {
+		h.widen(groups, now.Add(-time.Second)) // a policy counts whole seconds, and the grant that follows must outrank this one
+	}
+	h.RecordSigned(now, certs...)
 }
 
 // Lacks reports whether Learn would gain anything from the certificates that a host shows.
