@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"laneway/internal/fleet/policy/policytest"
 	pgserver "laneway/internal/lab/postgres"
 )
 
@@ -205,5 +207,35 @@ func TestWhatAFastClockWroteGivesWay(t *testing.T) {
 	reports := must(Read(t.Context(), must(s, err), func(tx *Tx) (map[string]*Report, error) { return tx.Reports(time.Now()) }))
 	if running := must(Read(t.Context(), s, (*Tx).Authorities))[0].Running(time.Now()); running || reports["a"].Serial != 2 {
 		t.Errorf("the authority counts as running: %t, and the report is %+v", running, reports["a"])
+	}
+}
+
+// An authority reads the blocklist in every write, while the other writers wait.
+func TestALargeBlocklistIsDecodedOncePerChange(t *testing.T) {
+	s, list := openForTest(t, filepath.Join(t.TempDir(), "fleet.db")), policytest.New().Policy(1, 10_000).Blocklist
+	blocklist := func() []string {
+		return must(Read(t.Context(), s, func(tx *Tx) ([]string, error) { return tx.Blocklist(time.Now()) }))
+	}
+	block := func(entries []string, outcome error) {
+		err := s.Update(t.Context(), func(tx *Tx) error {
+			if err := tx.Block(entries); err != nil {
+				return err
+			}
+			must(tx.Blocklist(time.Now()))
+			return outcome
+		})
+		if !errors.Is(err, outcome) {
+			t.Fatal(err)
+		}
+	}
+	block(list[1:], nil)
+	if allocations := testing.AllocsPerRun(3, func() { blocklist() }); allocations > float64(len(list)/10) {
+		t.Errorf("a read of %d entries allocates %v times", len(list), allocations)
+	}
+	if block(list[:1], errors.New("rolled back")); !slices.Equal(blocklist(), list[1:]) {
+		t.Error("a change that was rolled back is read")
+	}
+	if block(list[:1], nil); !slices.Equal(blocklist(), list) {
+		t.Error("a change is not read")
 	}
 }
