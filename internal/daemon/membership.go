@@ -55,19 +55,19 @@ func (l *loaded) readFleet(path string, m pki.Material, before memory) error {
 	if info, err := os.Stat(path); dir == statedir.None && err == nil && info.IsDir() {
 		dir = statedir.Dir(filepath.Join(path, config.StateFolder)) // a member needs one, and its directory is its own
 	}
-	recallFrom := dir
+	var others []statedir.Dir
 	if cfg.State.Dir == "" {
-		recallFrom = agent.NewestOf(dir, defaultStateDirs(path), m.Certs)
+		others = defaultStateDirs(path)
 	}
 	if cfg.Fleet.Policy == "" {
-		l.readLeftFleet(recallFrom, m, before.fleet)
+		l.readLeftFleet(agent.NewestOf(dir, others, m.Certs, func(s *agent.State) bool { return s.HasHadOneOf(m.CAs) }), m, before.fleet)
 		return nil
 	}
 	state, err := agent.NewState(cfg.Fleet, m.Certs)
 	if err != nil {
 		return err
 	}
-	if state, err = state.Recall(recallFrom); err != nil {
+	if state, err = state.Recall(agent.NewestOf(dir, others, m.Certs, state.SameFleet)); err != nil {
 		l.warnings = append(l.warnings, "the fleet's last policy and certificate are forgotten: "+err.Error())
 	}
 	l.member = &membership{state: state.Keep(before.fleet), own: cfg, file: l.file, material: m, dir: dir, seen: &cmp.Or(before.history, new(history)).Certs}
@@ -89,7 +89,7 @@ func (l *loaded) readLeftFleet(dir statedir.Dir, m pki.Material, state *agent.St
 		}
 	}
 	// A host that has moved to another network has no use for it.
-	if state != nil && slices.ContainsFunc(m.CAs, func(ca cert.Certificate) bool { return slices.Contains(state.Policy.Lineage, pki.Fingerprint(ca)) }) {
+	if state != nil && state.HasHadOneOf(m.CAs) {
 		l.left = &leftFleet{state, dir}
 	}
 }

@@ -111,14 +111,15 @@ func Stored(dir statedir.Dir) (*State, error) {
 }
 
 // NewestOf returns own, unless one of the others has a newer policy for the host that has certs.
-func NewestOf(own statedir.Dir, others []statedir.Dir, certs []cert.Certificate) statedir.Dir {
+// It passes over the states that are not of its fleet, since each fleet has serials of its own.
+func NewestOf(own statedir.Dir, others []statedir.Dir, certs []cert.Certificate, ofItsFleet func(*State) bool) statedir.Dir {
 	newest, serial := own, uint64(0)
 	for i, dir := range append([]statedir.Dir{own}, others...) {
 		if i > 0 && dir == own {
 			continue
 		}
 		// Whoever goes on to read it tells of an error.
-		if s, _ := Stored(dir); s != nil && s.Policy.Serial > serial && (dir == own || slices.ContainsFunc(certs, s.hasKeyOf)) {
+		if s, _ := Stored(dir); s != nil && ofItsFleet(s) && s.Policy.Serial > serial && (dir == own || slices.ContainsFunc(certs, s.hasKeyOf)) {
 			newest, serial = dir, s.Policy.Serial
 		}
 	}
@@ -143,6 +144,11 @@ func (s *State) Recall(dir statedir.Dir) (*State, error) {
 
 // SameFleet is false if other is nil.
 func (s *State) SameFleet(other *State) bool { return other != nil && other.Policy.Key == s.Policy.Key }
+
+// HasHadOneOf reports whether one of some CAs is or was the fleet's own.
+func (s *State) HasHadOneOf(cas []cert.Certificate) bool {
+	return slices.ContainsFunc(cas, func(ca cert.Certificate) bool { return slices.Contains(s.Policy.Lineage, pki.Fingerprint(ca)) })
+}
 
 // Keep adds what the host had before, which may be nil, or of another fleet.
 func (s *State) Keep(before *State) *State {
