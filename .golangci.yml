@@ -202,14 +202,14 @@ linters:
         fleet-logic:
           list-mode: lax
           files: ["!$test", "**/internal/fleet/{policy,gossip}/**"]
-          allow: [laneway/internal/config, laneway/internal/pki, laneway/internal/fleet/policy]
+          allow: [laneway/internal/config, laneway/internal/pki, laneway/internal/wire, laneway/internal/fleet/policy]
           deny:
             - {pkg: laneway/, desc: that package is in a later layer}
             - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
         fleet:
           list-mode: lax
           files: ["!$test", "**/internal/fleet/**"]
-          allow: [laneway/internal/config, laneway/internal/pki, laneway/internal/units, laneway/internal/statedir, laneway/internal/fleet]
+          allow: [laneway/internal/config, laneway/internal/pki, laneway/internal/units, laneway/internal/statedir, laneway/internal/wire, laneway/internal/fleet]
           deny:
             - {pkg: laneway/, desc: a fleet reaches the tunnels only through package daemon}
         wiring:

@@ -113,6 +113,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		Condition:   func() uint32 { return edge.gauge.Load().Pack() },
 		TunnelEnded: p.tunnelEnded,
 		Resolve:     p.resolve,
+		Directions:  p.directions,
 		PeerChanged: func(peer *pki.Peer, up bool) {
 			if up {
 				p.dns.PeerUp(peer)

@@ -30,6 +30,13 @@ func (p *parts) met(peer *pki.Peer) {
 	}
 }
 
+func (p *parts) directions(theirs []byte) []byte {
+	if a := p.agent.Load(); a != nil {
+		return a.Direct(theirs)
+	}
+	return nil
+}
+
 // follower runs the agent of a host that follows a fleet, and is the agent.Daemon to it.
 type follower struct {
 	*settings

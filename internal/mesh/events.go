@@ -25,7 +25,11 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 			m.dialer.HandleReply(e, now)
 		}
 	case plane.EventRecvError:
-		m.recvErrors.handle(e.Header, e.From, now)
+		if e.Body == nil {
+			m.recvErrors.handle(e.Header, e.From, now)
+		} else {
+			m.answerDirections(e, now)
+		}
 	case plane.EventUnknownIndex:
 		m.handleUnknownIndex(e, now)
 	case plane.EventWanted:
@@ -36,6 +40,15 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 		if t := m.table.Find(e.Tunnel); t != nil {
 			m.handleSealed(t, e, now)
 		}
+	}
+}
+
+func (m *Mesh) answerDirections(e plane.Event, now mono.Time) {
+	if m.directions == nil {
+		return
+	}
+	if own := m.directions(e.Body); own != nil {
+		m.plane.SendRaw(e.From, wire.DirectionsAnswer(own), now)
 	}
 }
 

@@ -73,6 +73,7 @@ type Mesh struct {
 
 	peerChanged func(*pki.Peer, bool)
 	tunnelEnded func(PeerStatus, mono.Time)
+	directions  func([]byte) []byte
 	localAddrs  []netip.Addr
 }
 
@@ -89,7 +90,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		self:  &hostmap.Self{Config: o.Config, Identity: o.Identity, Handshakes: host, Ports: o.Ports, Links: new(uplink.Set), AsNebula: o.AsNebula, Wall: o.Wall, Entropy: o.Entropy},
 		out:   hostmap.NewMessenger(o.Plane, o.Log),
 		plane: o.Plane, table: hostmap.NewTable(o.AsNebula), gate: admit.New(o.Jobs, o.Start, &o.Plane.Overflows), peerChanged: o.PeerChanged, tunnelEnded: o.TunnelEnded,
-		discovery: lighthouse.New(now, o.Config, o.Identity, o.Ports[0], &o.Plane.Overflows),
+		discovery: lighthouse.New(now, o.Config, o.Identity, o.Ports[0], &o.Plane.Overflows), directions: o.Directions,
 	}
 	if o.Config.Lighthouse.AmLighthouse {
 		o.Plane.SetQueryHandlers(func() plane.QueryHandler { return m.discovery.NewQueryHandler().Answer })

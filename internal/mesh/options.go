@@ -45,6 +45,8 @@ type Options struct {
 	Resolve func(name string)
 	// TunnelEnded, if set, is given the last figures of each tunnel, primary or not.
 	TunnelEnded func(last PeerStatus, now mono.Time)
+	// Directions, if set, is given the fleet's directions from a query, and returns those to answer with, or nil. It must not wait.
+	Directions func(theirs []byte) []byte
 
 	// These are as in lanes.Options. The simulation lowers RekeyPackets.
 	Version      string

@@ -14,6 +14,7 @@ const (
 	// EventHandshake is a handshake datagram: Header, Body and From.
 	EventHandshake EventKind = iota
 	// EventRecvError is a direct, unauthenticated recv_error: Header and From. If it may answer a probe, also Tunnel.
+	// If it is a query for a fleet's directions, the sender's own are the Body.
 	EventRecvError
 	// EventUnknownIndex is a direct datagram for a session that we lack: Header and From.
 	// If it is a relay frame around a handshake datagram, that is the Body, and if around data, Framed is set.

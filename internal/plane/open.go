@@ -112,7 +112,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		return false
 	case h.Type == wire.TypeRecvError:
 		if from.Relay == nil {
-			p.notify(Event{Kind: EventRecvError, Tunnel: p.early.probes.get(h.Index &^ ProbeIDs), Header: h, From: *from})
+			p.notify(Event{Kind: EventRecvError, Tunnel: p.early.probes.get(h.Index &^ ProbeIDs), Header: h, Body: bytes.Clone(wire.ParseDirectionsQuery(b)), From: *from})
 		}
 		return false
 	case len(b) < h.ClearLen()+wire.TagLen:

@@ -1,11 +1,12 @@
-# Open: a lighthouse that missed another's arrival keeps the fleet shut
+# A lighthouse that missed another's arrival kept the fleet shut
 
-**Found by** a tester, a model: `v1-lighthouses-refuse-each-other`. It is a cost of [the gate](../starting-gate.md).
+**Found by** a tester, a model: `v1-lighthouses-refuse-each-other`. It was a cost of [the gate](../starting-gate.md).
 
-**How it shows.** South is off while west replaces north. After a power cut with no authority, west waits for south, whose gate refuses west.
+**How it showed.** South was off while west replaced north. After a power cut with no authority, west waited for south, whose gate refused west.
 
-**Cause.** A shut gate admits only the lighthouses that the host's own policy names.
+**Cause.** A shut gate admitted only the lighthouses that the host's own policy named.
 
-**Not tried.** A signed policy would have to pass through a tunnel that carries no data. The authority's return ends the wait, and so does `fleet.admit_unconfirmed` on south.
+**Fix.** West shows south its [directions](../fleet-directions.md), which the authority has signed. South then admits the lighthouses of those later rules, and fetches the policy from west.
+We had thought that the policy would have to pass through a tunnel that carries no data.
 
-**Test.** `TestAStartingLighthouseHearsOneThatItsPolicyLacks`, as an expected failure.
+**Tests.** `TestAStartingLighthouseHearsOneThatItsPolicyLacks` and `TestAFleetReturnsThoughALighthouseMissedAnothersArrival`.

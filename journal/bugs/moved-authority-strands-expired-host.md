@@ -1,11 +1,11 @@
-# A host that expires while the authority moves is stranded
+# A host that expired while the authority moved was stranded
 
 **Found by** a tester, a model, at dd8a1f9f. Script: `t-fleet-moved-authority-strands-expired-host`.
 
 **How it showed.** A host that was off during the move came back with an expired or blocked certificate, and never got another.
 
-**Cause.** From the code: a new address comes only through a tunnel, which needs a good certificate.
+**Cause.** A new address came only through a tunnel, which needs a good certificate.
 
-**Open.** No fix was tried, for lack of time. Set `fleet.authorities` on that host.
+**Fix.** The host asks its lighthouses for [directions](../fleet-directions.md), outside any tunnel.
 
-**Test.** None yet.
+**Tests.** `TestAnExpiredHostFindsAnAuthorityThatHasMoved` and `TestAHostWhoseCertificateIsBlockedFindsAnAuthorityThatHasMoved`.

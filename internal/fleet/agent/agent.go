@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"laneway/internal/config"
 	"laneway/internal/fleet/gossip"
 	"laneway/internal/fleet/policy"
@@ -72,6 +74,13 @@ type Agent struct {
 	// shutOut says that the authority refused this host when it last judged it.
 	shutOut atomic.Bool
 
+	// inForce is the policy for Direct, which may outlast the daemon's membership. shown has the latest directions that it was given.
+	inForce   atomic.Pointer[policy.Signed]
+	shown     atomic.Pointer[policy.Directions]
+	directing *rate.Limiter
+	// directed has the authorities that the lighthouses have told of since one last answered.
+	directed atomic.Pointer[[]config.HostPort]
+
 	changed, written chan struct{}
 	lastWrite        atomic.Pointer[write]
 
@@ -88,17 +97,18 @@ func New(o Options) *Agent {
 	return &Agent{
 		Options: o, inbox: make(chan gossip.Message, maxQueued), pinged: make(chan netip.Addr, maxPinged),
 		synced: make(chan struct{}, 1), changed: make(chan struct{}, 1), written: make(chan struct{}, 1),
-		status: Status{Freshness: freshness, Holds: freshness <= gossip.Waiting},
+		status: Status{Freshness: freshness, Holds: freshness <= gossip.Waiting}, directing: rate.NewLimiter(directionsRate, directionsRate),
 	}
 }
 
 // Run follows the fleet until ctx ends, and returns once the last state has been written.
 func (a *Agent) Run(ctx context.Context) {
 	following, stop := context.WithCancel(context.WithoutCancel(ctx))
-	var both sync.WaitGroup
-	both.Go(func() { a.gossip(ctx) })
-	both.Go(func() { a.followAuthority(ctx) })
-	go func() { both.Wait(); stop() }()
+	var all sync.WaitGroup
+	all.Go(func() { a.gossip(ctx) })
+	all.Go(func() { a.followAuthority(ctx) })
+	all.Go(func() { a.seekDirections(ctx) })
+	go func() { all.Wait(); stop() }()
 	a.storeSoon() // the disk may lack a certificate that was renewed for this start, or a policy that was handed over
 	a.keepStored(following)
 }
@@ -206,7 +216,7 @@ func (a *Agent) amend(ctx context.Context, change func(*State) *State) {
 
 func (a *Agent) authorities() []config.HostPort {
 	state, cfg, _ := a.Daemon.InForce()
-	return state.authorities(cfg)
+	return append(state.authorities(cfg), *cmp.Or(a.directed.Load(), new([]config.HostPort))...)
 }
 
 // authorities lists those that the host knows of. A policy that it has refused may be the only news of a move.
@@ -217,7 +227,7 @@ func (s *State) authorities(cfg *config.Config) []config.HostPort {
 	return slices.Concat(s.Policy.Authorities, cfg.Fleet.Authorities)
 }
 
-// newClient returns a client that asks for the authorities at each connection.
-func (s *State) newClient(cfg *config.Config, authorities func() []config.HostPort) *protocol.Client {
-	return protocol.NewClient(&protocol.Dialer{Key: s.Policy.Key, Mark: cfg.Listen.SoMark, Addresses: authorities})
+// dialer returns one that asks for the authorities at each connection.
+func (s *State) dialer(cfg *config.Config, authorities func() []config.HostPort) *protocol.Dialer {
+	return &protocol.Dialer{Key: s.Policy.Key, Mark: cfg.Listen.SoMark, Addresses: authorities}
 }

@@ -30,10 +30,16 @@ func (s *State) RenewExpired(ctx context.Context, cfg *config.Config, m pki.Mate
 		return s, nil
 	}
 	r := &renewal{state: s, version: version, witness: witness{dir: dir, trouble: func(error) {}}}
-	r.client = s.newClient(cfg, func() []config.HostPort { return r.state.authorities(cfg) })
+	var directed []config.HostPort
+	r.client = protocol.NewClient(s.dialer(cfg, func() []config.HostPort { return append(r.state.authorities(cfg), directed...) }))
 	defer r.client.Close()
 	defer r.witness.close()
 	err := r.client.Identify(ctx, m.Curve, m.Key)
+	if isUnreachable(err) {
+		if directed = s.ask(ctx, cfg, s.hasAddr); len(directed) > 0 {
+			err = r.client.Identify(ctx, m.Curve, m.Key)
+		}
+	}
 	if err == nil {
 		err = r.run(ctx)
 	}

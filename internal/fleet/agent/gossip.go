@@ -96,7 +96,8 @@ func (a *Agent) updateNode(node *gossip.Node) {
 	if p := state.newerRefused(); p != nil {
 		node.Refuse(p.Serial)
 	}
-	a.Gate.follow(node, role.Lighthouses)
+	a.inForce.Store(state.Policy)
+	a.Gate.follow(node, slices.Concat(role.Lighthouses, a.laterLighthouses(state.Policy)))
 
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -7,15 +7,11 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
-	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/fleet/gossip"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/policy/policytest"
 	"laneway/internal/fleet/protocol"
-	"laneway/internal/knownbug"
-	"laneway/internal/pki"
 )
 
 var north, south = netip.MustParseAddr("10.0.0.2"), netip.MustParseAddr("10.0.0.3")
@@ -48,11 +44,4 @@ func TestARefusedHostIsShutOutUntilTheAuthorityAcceptsIt(t *testing.T) {
 			t.Errorf("after step %d, %v, it is shut out: %t", i, step.answer, !step.shutOut)
 		}
 	}
-}
-
-func TestAStartingLighthouseHearsOneThatItsPolicyLacks(t *testing.T) {
-	a := startingAgent(t, new(Gate))
-	state, _, _ := a.Daemon.InForce()
-	a.updateNode(gossip.New(state.Policy, gossip.Waiting, nil, time.Now()))
-	knownbug.Always(t, "lighthouses-refuse-each-other", a.Gate.Admit(&pki.Peer{Addrs: []netip.Addr{south.Next()}}))
 }

@@ -44,7 +44,7 @@ type session struct {
 // followAuthority syncs until ctx ends.
 func (a *Agent) followAuthority(ctx context.Context) {
 	state, cfg, _ := a.Daemon.InForce()
-	s := &session{Agent: a, witness: a.newWitness(), problemsAt: time.Now(), client: state.newClient(cfg, a.authorities)}
+	s := &session{Agent: a, witness: a.newWitness(), problemsAt: time.Now(), client: protocol.NewClient(state.dialer(cfg, a.authorities))}
 	defer s.client.Close()
 	defer s.witness.close()
 	// The first request after a start or a failure does not wait, as its answer is news in itself.
@@ -86,6 +86,7 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 	lookupErr := s.lookUpListed(ctx)
 	if blocks && lookupErr == nil && (!update.HasNews() || err != nil) { // what is refused would be news for ever
 		s.confirmed = true
+		s.directed.Store(nil)
 		signal(s.synced)
 	}
 	s.witness.add(ctx, update) // which waits for the disk

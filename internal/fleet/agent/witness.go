@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"laneway/internal/fleet/ledger"
+	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/statedir"
 )
@@ -56,7 +57,11 @@ func (w *witness) sync(ctx context.Context, client *protocol.Client, state *Stat
 }
 
 func (s *State) isLighthouse() bool {
-	return slices.ContainsFunc(s.certs[len(s.certs)-1].Networks(), func(n netip.Prefix) bool { return s.Policy.Rules.IsLighthouse(n.Addr()) })
+	return slices.ContainsFunc(s.Policy.Rules.Lighthouses, func(l policy.Lighthouse) bool { return s.hasAddr(l.Addr) })
+}
+
+func (s *State) hasAddr(addr netip.Addr) bool {
+	return slices.ContainsFunc(s.certs[len(s.certs)-1].Networks(), func(n netip.Prefix) bool { return n.Addr() == addr })
 }
 
 func (w *witness) path() string { return filepath.Join(string(w.dir), ledger.FileName) }

@@ -57,6 +57,7 @@ func (a *authority) publish(tx *store.Tx, last *edition, authorities []config.Ho
 	if err != nil {
 		return nil, err
 	}
+	wanted.SignDirections(a.Keys.Signing)
 	signed, err := a.sign(tx, wanted, inForce)
 	if err != nil {
 		return nil, err

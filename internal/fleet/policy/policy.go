@@ -34,6 +34,8 @@ type Policy struct {
 	// Added says when each CA of somebody else's came to be trusted, if that was after the fleet began.
 	Added  map[string]time.Time `json:"added,omitempty"`
 	Grants Grants               `json:"grants,omitempty"`
+	// Directions is what OpenDirections reads. A policy from 0.2.0 has none.
+	Directions []byte `json:"directions,omitempty"`
 }
 
 // Drops says, by fingerprint, when the fleet stopped trusting each of some CAs of somebody else's.

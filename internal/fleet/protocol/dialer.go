@@ -141,9 +141,14 @@ func (d *Dialer) setOptions(_, _ string, c syscall.RawConn) (err error) {
 		if err == nil {
 			err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, segmentSize)
 		}
-		if err == nil && d.Mark != 0 { // which takes a privilege
-			err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, int(d.Mark))
-		}
 	})
+	return errors.Join(closed, err, d.setMark("", "", c))
+}
+
+func (d *Dialer) setMark(_, _ string, c syscall.RawConn) (err error) {
+	if d.Mark == 0 { // as any other takes a privilege
+		return nil
+	}
+	closed := c.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, int(d.Mark)) })
 	return errors.Join(closed, err)
 }

@@ -1,0 +1,92 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"laneway/internal/config"
+	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/protocol"
+)
+
+const (
+	// directionsGap is how often a host that is cut off asks its lighthouses for directions.
+	directionsGap = 4 * time.Second
+	// directionsRate bounds the signatures that a host checks in a second for those who ask.
+	directionsRate = 200
+)
+
+// Direct takes the directions of a host that has no tunnel to this one, and does not block. It returns this host's, if those differ.
+func (a *Agent) Direct(theirs []byte) []byte {
+	p := a.inForce.Load()
+	if p == nil || !p.Key.Named(theirs) || bytes.Equal(theirs, p.Directions) || !a.directing.Allow() {
+		return nil
+	}
+	d, err := policy.OpenDirections(theirs, p.Key)
+	if err != nil {
+		return nil
+	}
+	if last := a.shown.Load(); last == nil || d.Changed.After(last.Changed) {
+		a.shown.Store(d)
+	}
+	return p.Directions
+}
+
+// laterLighthouses returns those of later rules than p's, if this host has been shown any.
+func (a *Agent) laterLighthouses(p *policy.Signed) []netip.Addr {
+	if d := a.shown.Load(); d != nil && d.Changed.After(p.Rules.Changed) {
+		return d.Lighthouses
+	}
+	return nil
+}
+
+// seekDirections asks for them, until ctx ends, whenever neither the authority nor gossip can bring a policy.
+func (a *Agent) seekDirections(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(directionsGap):
+		case <-ctx.Done():
+			return
+		}
+		status := a.Status()
+		if !isUnreachable(status.Authority) {
+			continue
+		}
+		state, cfg, id := a.Daemon.InForce()
+		peers := a.Daemon.Peers()
+		if !status.Holds && slices.ContainsFunc(peers, state.Policy.Rules.IsLighthouse) {
+			continue
+		}
+		found := state.ask(ctx, cfg, func(addr netip.Addr) bool { return id.IsOwn(addr) || slices.Contains(peers, addr) })
+		if len(found) > 0 {
+			a.directed.Store(&found)
+		}
+	}
+}
+
+// isUnreachable reports whether a request has failed with no word from an authority.
+func isUnreachable(err error) bool {
+	_, answered := errors.AsType[*protocol.Refusal](err)
+	return err != nil && !answered
+}
+
+// ask returns the authorities that the lighthouses, but for some, know of and the host does not.
+func (s *State) ask(ctx context.Context, cfg *config.Config, except func(netip.Addr) bool) []config.HostPort {
+	var remotes []config.HostPort
+	for _, l := range s.Policy.Rules.Lighthouses {
+		if !except(l.Addr) && s.Policy.Directions != nil {
+			remotes = append(remotes, l.Remotes...)
+		}
+	}
+	var unknown []config.HostPort
+	for _, address := range s.dialer(cfg, nil).Ask(ctx, remotes, s.Policy.Directions) {
+		if !slices.Contains(unknown, address) && !slices.Contains(s.authorities(cfg), address) {
+			unknown = append(unknown, address)
+		}
+	}
+	return unknown
+}

@@ -1,0 +1,50 @@
+package protocol
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"laneway/internal/config"
+	"laneway/internal/fleet/policy"
+	"laneway/internal/wire"
+)
+
+// directionsTime is how long a lighthouse has to answer. One that has the same directions does not.
+const directionsTime = time.Second
+
+// Ask shows a host's directions at the real addresses of lighthouses, and returns the authorities in any others that they have.
+func (d *Dialer) Ask(ctx context.Context, lighthouses []config.HostPort, own []byte) []config.HostPort {
+	found := make([][]config.HostPort, len(lighthouses))
+	var all sync.WaitGroup
+	for i, at := range lighthouses {
+		all.Go(func() {
+			if theirs, err := policy.OpenDirections(d.askOne(ctx, at, own), d.Key); err == nil {
+				found[i] = theirs.Authorities
+			}
+		})
+	}
+	all.Wait()
+	return slices.Concat(found...)
+}
+
+// askOne returns nil for want of an answer, whatever the cause.
+func (d *Dialer) askOne(ctx context.Context, at config.HostPort, own []byte) []byte {
+	dialer := net.Dialer{Timeout: dialTime, Resolver: d.resolver, Control: d.setMark}
+	conn, err := dialer.DialContext(ctx, "udp", at.String())
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, directionsTime)
+	defer cancel()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	datagram := wire.DirectionsQuery(own)
+	if _, err := conn.Write(datagram); err != nil {
+		return nil
+	}
+	n, _ := conn.Read(datagram)
+	return wire.ParseDirectionsAnswer(datagram[:n])
+}
