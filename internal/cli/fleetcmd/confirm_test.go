@@ -174,7 +174,9 @@ func TestADemotionThatNoLedgerCanStoreCutsNoHostOff(t *testing.T) {
 			resume()
 			r.awaitEveryLedger()
 			r.must(slices.Concat(args, map[string][]string{"cert sign": {"--duration", "100h"}}[command])...)
-			pc.await("demoted", func() bool { return slices.Contains(pc.cert().Groups(), "staff") && pc.admits(pc.cert()) && !pc.admits(old) })
+			pc.await("demoted", func() bool {
+				return slices.Contains(pc.cert().Groups(), "staff") && pc.admits(pc.cert()) && !pc.admits(old)
+			})
 		})
 	}
 }
