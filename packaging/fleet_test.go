@@ -66,6 +66,19 @@ func TestTheUnitStartsAfterATrialRunAsRoot(t *testing.T) {
 	m.refuses("permission denied", "rm /etc/laneway/fleet.yml; laneway reload")
 }
 
+func TestTheAuthorityReadsWhatRootPutsInItsDirectory(t *testing.T) {
+	t.Parallel()
+	m := bootAuthority(t, "/etc/laneway")
+	m.run("laneway join /token; systemctl start laneway")
+	m.await("laneway fleet status | grep '^1 of 1 host online'")
+	m.run(`cd /root; umask 077
+		laneway cert ca --name partner; cp ca.crt /var/lib/laneway-fleet/other-cas.pem; laneway fleet trust --dir /var/lib/laneway-fleet
+		laneway status --json | grep authorities_digest >/trusted
+		ln -s /root/ca.key /var/lib/laneway-fleet/link; touch none; mv none /var/lib/laneway-fleet/other-cas.pem`)
+	m.await("laneway status --json | grep authorities_digest | grep -vFf /trusted")
+	m.run(`test "$(stat -c %U /root/ca.key)" = root; systemctl stop laneway-fleet; ! systemctl is-active laneway-fleet-files`)
+}
+
 func TestAdoptionOfAHostThatCameFromNebula(t *testing.T) {
 	t.Parallel()
 	m := bootAuthority(t, "/etc/nebula")

@@ -16,6 +16,7 @@ contents:
   - {src: "${STAGE}/laneway", expand: true, dst: /usr/bin/laneway, file_info: {mode: 0755}}
   - {src: packaging/laneway.service, dst: /usr/lib/systemd/system/laneway.service}
   - {src: packaging/laneway-fleet.service, dst: /usr/lib/systemd/system/laneway-fleet.service}
+  - {src: packaging/laneway-fleet-files.service, dst: /usr/lib/systemd/system/laneway-fleet-files.service}
   - {src: packaging/laneway.default, dst: /etc/default/laneway, type: config|noreplace}
   - {dst: /etc/laneway, type: dir, file_info: {mode: 0755}}
   - {src: "${STAGE}/laneway.8.gz", expand: true, dst: /usr/share/man/man8/laneway.8.gz}

@@ -8,6 +8,8 @@
 
 **Fix** (`ShareWithOwner` in `cli/certcmd`). At `fleet trust` and at each import, root gives such files to the directory's owner. It passes over links to the outside, which that user could make to any file.
 
-**Not chosen.** `CAP_DAC_READ_SEARCH` would let a network service read every file of the machine.
+That left a file which root moves in with no command afterwards. So the package's `laneway-fleet-files.service` does the same every 5 s, for as long as the authority runs. It can write nowhere else.
 
-**Test.** `TestRootLetsTheAuthorityReadWhatItHasPutInTheDirectory`.
+**Not chosen.** A path unit misses changes while its service runs. `CAP_DAC_READ_SEARCH` would let a network service read every file of the machine.
+
+**Tests.** `TestRootLetsTheAuthorityReadWhatItHasPutInTheDirectory`, and under systemd `TestTheAuthorityReadsWhatRootPutsInItsDirectory`.
