@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"laneway/internal/mono"
 	"laneway/internal/place"
@@ -314,7 +315,7 @@ func (l *Lane) adopt(r *receiver, now mono.Time) *receiver {
 		hold = time.Duration(legs[len(legs)-1].hold.Load())
 	}
 	if r.key.list = &l.tunnel.plane.keys; r.key.aead.Load() != nil {
-		r.key.list.add(r.key.lazyCipher)
+		r.key.list.add(weak.Make(r.key.lazyCipher))
 	}
 	r.sequence.Start(0, hold, now)
 	l.rxECN.latest.Store(uint32(wire.ECNIntact))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"weak"
 )
 
 // A key is let go after so many Sweeps with no use. Most serve only to set a tunnel up. One that has been
@@ -32,7 +33,7 @@ func (c *lazyCipher) get() cipher.AEAD {
 	aead := c.aead.Load()
 	if aead == nil {
 		if aead = new(c.expand()); c.aead.CompareAndSwap(nil, aead) && c.list != nil {
-			c.list.add(c)
+			c.list.add(weak.Make(c))
 		}
 	}
 	return *aead
@@ -49,12 +50,13 @@ func (c *lazyCipher) Open(dst, nonce, sealed, header []byte) ([]byte, error) {
 }
 
 // expandedKeys lists the ciphers that have something to let go, so that an idle host's Sweep visits none.
+// A cipher leads to its whole tunnel, which the list must not keep once that has ended.
 type expandedKeys struct {
 	mu      sync.Mutex
-	ciphers []*lazyCipher
+	ciphers []weak.Pointer[lazyCipher]
 }
 
-func (e *expandedKeys) add(ciphers ...*lazyCipher) {
+func (e *expandedKeys) add(ciphers ...weak.Pointer[lazyCipher]) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.ciphers = append(e.ciphers, ciphers...)
@@ -62,7 +64,11 @@ func (e *expandedKeys) add(ciphers ...*lazyCipher) {
 
 // sweep works without the lock, which a thread of the data path may want.
 func (e *expandedKeys) sweep() {
-	e.add(slices.DeleteFunc(e.take(), func(c *lazyCipher) bool {
+	e.add(slices.DeleteFunc(e.take(), func(listed weak.Pointer[lazyCipher]) bool {
+		c := listed.Value()
+		if c == nil {
+			return true
+		}
 		unused := c.idle.Add(1) > c.patience
 		if unused {
 			c.patience = laterIdleSweeps
@@ -75,12 +81,14 @@ func (e *expandedKeys) sweep() {
 // ReleaseKeys lets go of every expanded key, ahead of a collection. Those in use lie scattered among many that have
 // gone, and would keep their pages resident. They are expanded again side by side. It may be called from any goroutine.
 func (p *Plane) ReleaseKeys() {
-	for _, c := range p.keys.take() {
-		c.aead.Store(nil)
+	for _, listed := range p.keys.take() {
+		if c := listed.Value(); c != nil {
+			c.aead.Store(nil)
+		}
 	}
 }
 
-func (e *expandedKeys) take() []*lazyCipher {
+func (e *expandedKeys) take() []weak.Pointer[lazyCipher] {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	all := e.ciphers

@@ -2,7 +2,9 @@ package plane
 
 import (
 	"bytes"
+	"runtime"
 	"testing"
+	"weak"
 
 	"laneway/internal/config"
 )
@@ -30,5 +32,18 @@ func TestKeyIsExpandedOnlyWhileItIsUsed(t *testing.T) {
 		if !bytes.Equal(seal(), first) {
 			t.Error("the key came back changed")
 		}
+	}
+}
+
+func TestAnExpandedKeyDoesNotKeepItsTunnel(t *testing.T) {
+	var list expandedKeys
+	tunnel := new(Tunnel)
+	ended := weak.Make(tunnel)
+	newKey(config.CipherAES, func() secret { return tunnel.nebula.send }, false, &list).Seal(nil, new(nonce)[:], nil, nil)
+	if runtime.GC(); ended.Value() != nil {
+		t.Error("the tunnel is still in memory, with its keys")
+	}
+	if list.sweep(); len(list.ciphers) != 0 {
+		t.Error("its key is still listed")
 	}
 }
