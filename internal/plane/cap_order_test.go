@@ -165,7 +165,7 @@ func TestRefusedPacketsTakeNoShareOfACap(t *testing.T) {
 func TestACapHoldsFlowsThatTakeAStandInGateway(t *testing.T) {
 	s, _, standIn := awaitGateway(t)
 	a, w := s.from, s.from.w
-	w.pass(2000 * ms)
+	w.passAheadOfTimers(2000 * ms)
 	w.take()
 	a.SetCaps(capOn(standIn.b))
 	a.read(offloadtest.Super(s.packet(100), 0))

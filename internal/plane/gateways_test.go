@@ -2,7 +2,9 @@ package plane_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
+	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/offload/offloadtest"
@@ -15,22 +17,8 @@ import (
 
 // awaitGateway returns a flow with ten packets that wait for its own gateway. The other has been called, and has answered.
 func awaitGateway(t *testing.T) (s *stream, own *host, standIn *pair) {
-	w := newWorld(t)
-	b, c := w.start(2), w.start(3)
-	for _, h := range []*host{b, c} {
-		spec := pkitest.Host{Name: h.v4.String(), Networks: []string{h.v4.String() + "/24"}, UnsafeNetworks: []string{"10.50.0.0/24"}}
-		id, rules := ca.Identity(spec), config.Default().Firewall
-		h.peer, rules.Inbound, rules.Outbound = ca.Peer(spec), []config.Rule{{}}, []config.Rule{{AnyLocal: true}}
-		if err := h.filter.Reload(rules, id.Newest(), id.CAs()); err != nil {
-			t.Fatal(err)
-		}
-	}
-	a := w.start(1, func(_ *config.Firewall, cfg *plane.Config) {
-		via := []config.Gateway{{Addr: b.v4, Weight: 1}, {Addr: c.v4, Weight: 1}}
-		cfg.Routes = route.New(cfg.Networks, config.Tun{UnsafeRoutes: []config.UnsafeRoute{{Prefix: netip.MustParsePrefix("10.50.0.0/24"), Via: via}}}, nil)
-	})
-	s = newStream(a, b)
-	s.dst = netip.MustParseAddrPort("10.50.0.7:80")
+	s, b, c := behindTwoGateways(t)
+	a, w := s.from, s.from.w
 	for calls := 1; calls <= 2; calls++ {
 		if s.send(5); len(a.events) != calls || a.events[calls-1].Kind != plane.EventWanted {
 			t.Fatalf("events are %+v, want %d calls", a.events, calls)
@@ -45,6 +33,27 @@ func awaitGateway(t *testing.T) (s *stream, own *host, standIn *pair) {
 		own, s.to = b, c
 	}
 	return s, own, w.connect(a, s.to, true, 0)
+}
+
+// behindTwoGateways returns a flow whose host has no tunnel yet.
+func behindTwoGateways(t *testing.T) (s *stream, b, c *host) {
+	w := newWorld(t)
+	b, c = w.start(2), w.start(3)
+	for _, h := range []*host{b, c} {
+		spec := pkitest.Host{Name: h.v4.String(), Networks: []string{h.v4.String() + "/24"}, UnsafeNetworks: []string{"10.50.0.0/24"}}
+		id, rules := ca.Identity(spec), config.Default().Firewall
+		h.peer, rules.Inbound, rules.Outbound = ca.Peer(spec), []config.Rule{{}}, []config.Rule{{AnyLocal: true}}
+		if err := h.filter.Reload(rules, id.Newest(), id.CAs()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	a := w.start(1, func(_ *config.Firewall, cfg *plane.Config) {
+		via := []config.Gateway{{Addr: b.v4, Weight: 1}, {Addr: c.v4, Weight: 1}}
+		cfg.Routes = route.New(cfg.Networks, config.Tun{UnsafeRoutes: []config.UnsafeRoute{{Prefix: netip.MustParsePrefix("10.50.0.0/24"), Via: via}}}, nil)
+	})
+	s = newStream(a, b)
+	s.dst = netip.MustParseAddrPort("10.50.0.7:80")
+	return s, b, c
 }
 
 func TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer(t *testing.T) {
@@ -62,7 +71,7 @@ func TestWhatAFlowHasWaitingGoesFirstByTheStandIn(t *testing.T) {
 	a, w := s.from, s.from.w
 	toGateway := newStream(a, own)
 	toGateway.send(3)
-	w.pass(2000 * ms)
+	w.passAheadOfTimers(2000 * ms)
 	w.take()
 	a.read(offloadtest.Super(s.packet(100), 0))
 	if sent := w.take(); len(sent) != 11 || len(sent[10].data) >= len(sent[9].data) {
@@ -203,4 +212,54 @@ func connectAndLoseGateway(t *testing.T) (*stream, *host) {
 	w.flow()
 	a.RemoveTunnel(first.ab)
 	return s, own
+}
+
+// passAheadOfTimers lets the next packet come before what was due meanwhile has run.
+func (w *world) passAheadOfTimers(d time.Duration) { w.now = w.now.Add(d) }
+
+// called returns the gateways that a has asked for, in order.
+func called(a *host, gateways ...*host) (asked []*host) {
+	for _, e := range a.events {
+		if i := slices.IndexFunc(gateways, func(h *host) bool { return h.v4 == e.Addr }); i >= 0 && !slices.Contains(asked, gateways[i]) {
+			asked = append(asked, gateways[i])
+		}
+	}
+	return asked
+}
+
+func TestALonePacketGetsAStandIn(t *testing.T) {
+	for _, flags := range []uint8{packet.SYN, packet.ACK} {
+		for _, answersAfter := range []time.Duration{0, 3000 * ms} {
+			s, b, c := behindTwoGateways(t)
+			a, w := s.from, s.from.w
+			s.sendSegment(flags)
+			w.pass(200 * ms)
+			asked := called(a, b, c)
+			if len(asked) != 2 {
+				t.Fatalf("flags %#x: %d gateways were called", flags, len(asked))
+			}
+			w.pass(answersAfter)
+			w.connect(a, asked[1], true, 0)
+			if w.pass(max(2000*ms-answersAfter, 200*ms)); a.Stats().WaitingPackets != 0 || a.Stats().Drops[plane.DropNoTunnel] != 0 {
+				t.Errorf("flags %#x: it has not left by a stand-in that answered after %v", flags, answersAfter)
+			}
+		}
+	}
+}
+
+func TestConnectionFromBeforeARestartWaitsForItsOwnGateway(t *testing.T) {
+	s, b, c := behindTwoGateways(t)
+	s.sendSegment(packet.ACK)
+	own, other := b, c
+	if called(s.from, b, c)[0] == c {
+		own, other = c, b
+	}
+	s.from.w.connect(s.from, other, true, 0)
+	if s.sendSegment(packet.ACK) != nil {
+		t.Error("it took the first gateway that had a tunnel")
+	}
+	s.from.w.pass(500 * ms)
+	if s.from.w.connect(s.from, own, true, 0); s.sendSegment(packet.ACK) != own {
+		t.Error("it has left its own gateway")
+	}
 }

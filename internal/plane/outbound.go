@@ -278,18 +278,16 @@ func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte
 	default:
 		return p.await(addr, q, b, now)
 	}
-	if established && !o.pastGate() && !p.peers.overdue(addr, now) { // its gateway may only be restarting
-		return p.await(addr, q, b, now)
-	}
 	if addr != via {
 		via, others = addr, append([]netip.Addr{via}, others...)
 	}
 	standIn := p.peers.anyPrimary(others)
-	if standIn == nil && len(others) > 0 && p.peers.hedge(via, now) {
-		for _, other := range others {
-			p.await(other, q, gated{}, now)
-		}
-	} else if standIn != nil && p.peers.mayYetAnswer(via, now) {
+	switch {
+	case standIn == nil:
+		p.callStandIns(via, others, q, now)
+	case established && !o.pastGate() && !p.peers.overdue(via, now): // its gateway may only be restarting
+		standIn = nil
+	case !established && p.peers.mayYetAnswer(via, now):
 		standIn = nil
 	}
 	if standIn == nil && !o.pastGate() {

@@ -45,6 +45,6 @@ Staying with a stand-in that has not answered would keep a SYN's retries on one 
 `TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer` required that the earlier packets go on waiting, and now requires that none do.
 
 **The wait's end** still needed TCP's next retry, which can be many seconds off on a long path or after earlier losses. The gate now has a timer, at which its packets are routed anew: `TestWhatWaitsForAStoppedGatewayLeavesWhenTheWaitEnds`.
-The same timer at the end of a new flow's 2 s was tried. Two older tests require those packets to wait for the flow's next, so that stays.
+It also [ends a new flow's 2 s](sparse-flow-never-gets-a-stand-in.md).
 
 **What no host can mend.** A connection behind a masquerading gateway that stays away is reset, as its state is that gateway's.
