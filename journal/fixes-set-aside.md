@@ -11,5 +11,4 @@ So the tree went back to c63caf53, with only [one later fix](bugs/nebulas-thread
 
 The testers were models, and showed each on real daemons.
 
-- A lighthouse that has just started fails musl's search list, and denies the name of a host that renewed meanwhile.
 - Opening a Nebula's NAT reports an address that `local_allow_list` forbids, and misses NATs on 100.64/10. An idle Nebula's path is not watched after an outage.

@@ -1,7 +1,9 @@
 package dns
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -100,8 +102,13 @@ func TestNamesResolve(t *testing.T) {
 
 func TestVersionOneCertificateLeavesAHostItsIPv6Address(t *testing.T) {
 	s := start(t, serving())
-	v1 := ca.Peer(pkitest.Host{Name: "dual", Networks: []string{"10.0.0.2/24"}, Versions: []cert.Version{cert.Version1}})
-	s.PeerUp(newPeer("dual", "10.0.0.2/24", "fd00::2/64"))
+	both := ca.Issue(pkitest.Host{Name: "dual", Networks: []string{"10.0.0.2/24", "fd00::2/64"}, Versions: []cert.Version{cert.Version1, cert.Version2}})
+	v1, err1 := self.Readmit(both.Certs[0])
+	v2, err2 := self.Readmit(both.Certs[1])
+	if err := errors.Join(err1, err2); err != nil {
+		t.Fatal(err)
+	}
+	s.PeerUp(v2)
 	s.PeerUp(v1)
 	if got := ask(t, s, "dual.", dns.TypeAAAA); got != "fd00::2" {
 		t.Errorf("AAAA is %s", got)
@@ -115,6 +122,32 @@ func TestVersionOneCertificateLeavesAHostItsIPv6Address(t *testing.T) {
 	s.PeerDown(v1)
 	if s.Sweep(mono.Now().Add(nameLifetime)); s.Names() != 0 {
 		t.Error("the name outlives its lifetime")
+	}
+}
+
+func TestARebuiltHostDoesNotGetItsPredecessorsIPv6Address(t *testing.T) {
+	for _, hasLeft := range []bool{false, true} {
+		s, old := start(t, serving()), newPeer("db", "10.0.0.2/24", "fd00::2/64")
+		if s.PeerUp(old); hasLeft {
+			s.PeerDown(old)
+		}
+		s.PeerUp(ca.Peer(pkitest.Host{Name: "db", Networks: []string{"10.0.0.2/24"}, Versions: []cert.Version{cert.Version1}}))
+		if got := ask(t, s, "db.", dns.TypeAAAA); got != "NOERROR" {
+			t.Errorf("AAAA is %s", got)
+		}
+	}
+}
+
+// glibc and Go take an empty answer that is not authoritative for a referral, and wait for their next server.
+func TestAnEmptyAnswerIsFinal(t *testing.T) {
+	s := start(t, serving())
+	s.PeerUp(newPeer("db", "10.0.0.2/24"))
+	resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, s.Addr().String())
+	}}
+	_, err := resolver.LookupIP(t.Context(), "ip6", "db.")
+	if failure, ok := errors.AsType[*net.DNSError](err); !ok || !failure.IsNotFound {
+		t.Errorf("Go's resolver says: %v", err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package dns
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/pki/pkitest"
@@ -99,6 +101,8 @@ func TestANameIsJudgedByWhatIsTrustedNow(t *testing.T) {
 			}
 			upgraded.Inherit(saved, mono.Now())
 			restarted.Recall(dir, mono.Now())
+			wantA(t, restarted, "gone.", "SERVFAIL") // it may run with another certificate
+			restarted.LearnFor(0, mono.Now())
 			for _, s := range all {
 				wantA(t, s, "gone.", "NXDOMAIN")
 			}
@@ -186,4 +190,43 @@ func TestALighthouseWithANewDiskDeniesNoHost(t *testing.T) {
 	wantA(t, s, "files.", "SERVFAIL")
 	s.Recall(statedir.Dir(t.TempDir()), mono.Now().Add(-learnTime))
 	wantA(t, s, "files.", "NXDOMAIN")
+}
+
+type expiredSince struct{ cert.Certificate }
+
+func (expiredSince) NotAfter() time.Time { return time.Now().Add(-time.Hour) }
+
+func TestAReturningLighthouseDeniesNoHostThatMayHaveRenewed(t *testing.T) {
+	before, dir, old := start(t, serving()), statedir.Dir(t.TempDir()), newPeer("db", "10.0.0.2/24")
+	old.Cert = expiredSince{old.Cert}
+	before.PeerUp(old)
+	before.Store(dir)
+	restarted, upgraded, now := start(t, serving()), start(t, serving()), mono.Now()
+	restarted.Recall(dir, now)
+	upgraded.Inherit(restarted.Save(now), now)
+	upgraded.LearnFor(restarted.Learning(now), now)
+	renewed := newPeer("db", "10.0.0.2/24")
+	for _, s := range []*Server{restarted, upgraded} {
+		wantA(t, s, "db.", "SERVFAIL")
+		s.PeerUp(renewed)
+		wantA(t, s, "db.", "10.0.0.2")
+		s.SetHost(serving(), self.Blocking([]string{renewed.Fingerprint}))
+		wantA(t, s, "db.", "NXDOMAIN")
+	}
+}
+
+// musl goes on to its next search domain only after NXDOMAIN.
+func TestARestartDoesNotEndASearchList(t *testing.T) {
+	cfg, dir := serving(), statedir.Dir(t.TempDir())
+	cfg.Lighthouse.DNSSuffix = "farm.internal"
+	before, s := start(t, cfg), start(t, cfg)
+	before.PeerUp(newPeer("db", "10.0.0.2/24"))
+	before.Store(dir)
+	s.Recall(dir, mono.Now())
+	wantA(t, s, "db.farm.internal.", "10.0.0.2")
+	var symptom error
+	if got := ask(t, s, "db.north.farm.internal.", dns.TypeA); got != "NXDOMAIN" {
+		symptom = errors.New("the first search domain gets " + got)
+	}
+	knownbug.Always(t, "servfail-ends-a-search-list", symptom)
 }

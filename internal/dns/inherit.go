@@ -39,7 +39,7 @@ func (z *zone) save(now mono.Time) (departed, connected []handover.Name, peers [
 }
 
 func (r *record) save(left time.Duration) handover.Name {
-	return handover.Name{Name: r.name, Addrs: r.addrs, Left: left, Fingerprint: r.fingerprint, NotBefore: r.notBefore, NotAfter: r.notAfter, CertPEM: r.certPEM}
+	return handover.Name{Name: r.name, Addrs: r.addrs, Left: left, Fingerprint: r.fingerprint, NotBefore: r.notBefore, NotAfter: r.notAfter, CertPEM: r.certPEM, Recalled: r.recalled}
 }
 
 // Learning returns for how much longer a name that is not known gets SERVFAIL.
@@ -71,7 +71,7 @@ func (s *Server) Inherit(saved []handover.Name, now mono.Time) {
 				z.end(earlier, now)
 			}
 		}
-		r := &record{name: n.Name, fingerprint: n.Fingerprint, notBefore: n.NotBefore, notAfter: n.NotAfter, certPEM: n.CertPEM}
+		r := &record{name: n.Name, fingerprint: n.Fingerprint, notBefore: n.NotBefore, notAfter: n.NotAfter, certPEM: n.CertPEM, recalled: n.Recalled}
 		z.add(r)
 		z.setAddrs(r, n.Addrs)
 		z.expireAt(r, now.Add(n.Left))

@@ -1,6 +1,7 @@
 package dns
 
 import (
+	"bytes"
 	"container/list"
 	"net/netip"
 	"slices"
@@ -27,6 +28,8 @@ type record struct {
 	// These are its certificate's, with the times in Unix seconds.
 	fingerprint         string
 	notBefore, notAfter int64
+	// recalled says that the host has not connected since the lighthouse started, so it may have another certificate by now.
+	recalled bool
 	// peer is set while the host is connected, and the rest once it has left. 0.2.0 hands over no certPEM.
 	peer    *pki.Peer
 	certPEM []byte
@@ -58,6 +61,16 @@ func (r *record) trustedBy(id *pki.Identity) bool {
 	}
 	c, _, err := cert.UnmarshalCertificateFromPEM(r.certPEM)
 	return err == nil && !id.Disowns(c)
+}
+
+// hasKeyOf reports whether peer is the machine that made the claim, and not one that has replaced it.
+func (r *record) hasKeyOf(peer *pki.Peer) bool {
+	text := r.certPEM
+	if r.connected() {
+		text = pemOf(r.peer)
+	}
+	c, _, err := cert.UnmarshalCertificateFromPEM(text)
+	return err == nil && bytes.Equal(c.PublicKey(), peer.Cert.PublicKey())
 }
 
 // claims lists records by what they claim, the latest last.
@@ -134,7 +147,7 @@ func (z *zone) up(peer *pki.Peer, now mono.Time) {
 	}
 	if r == nil {
 		r = z.vacantRecord(name)
-	} else if peer.Cert.Version() == cert.Version1 { // which cannot hold the IPv6 addresses of the host's other certificate
+	} else if peer.Cert.Version() == cert.Version1 && r.hasKeyOf(peer) { // which cannot hold the IPv6 addresses of the host's other certificate
 		addrs = slices.Concat(addrs, slices.DeleteFunc(z.ownedBy(r), netip.Addr.Is4))
 	}
 	if r.place != nil {
@@ -142,7 +155,7 @@ func (z *zone) up(peer *pki.Peer, now mono.Time) {
 	}
 	z.setAddrs(r, addrs)
 	r.fingerprint, r.notBefore, r.notAfter = peer.Fingerprint, peer.Cert.NotBefore().Unix(), peer.Cert.NotAfter().Unix()
-	r.peer, r.certPEM, r.place = peer, nil, nil
+	r.peer, r.certPEM, r.place, r.recalled = peer, nil, nil, false
 }
 
 // vacantRecord returns one of a name with no addresses. Two machines that take turns at one address so add no more than two.

@@ -45,7 +45,11 @@ func (s *Server) restore(data []byte, now mono.Time, wall time.Time) error {
 	for i := range file.Departed {
 		file.Departed[i].Left -= max(0, wall.Sub(file.At))
 	}
-	s.Inherit(slices.Concat(file.Departed, file.Connected), now)
+	names := slices.Concat(file.Departed, file.Connected)
+	for i := range names {
+		names[i].Recalled = true
+	}
+	s.Inherit(names, now)
 	s.Sweep(now)
 	return nil
 }

@@ -76,6 +76,7 @@ func (z *zone) answer(query *dns.Msg, client netip.Addr) *dns.Msg {
 		return reply.SetRcode(query, dns.RcodeNotImplemented)
 	}
 	reply.SetReply(query)
+	reply.Authoritative = true // or resolvers take an empty answer for a referral, and wait for their next server
 	q := query.Question[0]
 	header := dns.RR_Header{Name: q.Name, Rrtype: q.Qtype, Class: dns.ClassINET, Ttl: ttl}
 
@@ -121,10 +122,15 @@ func (z *zone) codeForNoHost(name string) int {
 	switch {
 	case z.parents[name]+z.parents[bare] > 0 || strings.HasSuffix("."+z.suffix, "."+name):
 		return dns.RcodeSuccess
-	case z.names[name] == nil && z.names[bare] == nil && mono.Now() < z.learnsUntil:
+	case mono.Now() < z.learnsUntil && !z.hasMet(name) && !z.hasMet(bare):
 		return dns.RcodeServerFailure
 	}
 	return dns.RcodeNameError
+}
+
+// hasMet reports whether a holder of a name has connected since the lighthouse started.
+func (z *zone) hasMet(name string) bool {
+	return slices.ContainsFunc(z.names[name], func(r *record) bool { return !r.recalled })
 }
 
 func (z *zone) withoutSuffix(name string) string {

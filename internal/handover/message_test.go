@@ -19,7 +19,7 @@ const released = "testdata/version1.gob"
 
 var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(SendSocket{}, "Card"),
-	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotBefore", "NotAfter", "CertPEM"),
+	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotBefore", "NotAfter", "CertPEM", "Recalled"),
 	cmpopts.IgnoreFields(Lane{}, "Pace"),
 	cmpopts.IgnoreFields(Fragmented{}, "Unsent"),
 	cmpopts.IgnoreFields(Window{}, "Partial", "Arriving"),

@@ -144,6 +144,8 @@ type Name struct {
 	Fingerprint         string
 	NotBefore, NotAfter int64
 	CertPEM             []byte
+	// Recalled says that it is known only from the state directory.
+	Recalled bool
 }
 
 // Waiting is the packets for one overlay address, in order, each with its virtio header.
