@@ -49,6 +49,7 @@ linters:
             - laneway/internal/mono
             - laneway/internal/gcm
             - laneway/internal/bound
+            - laneway/internal/claim
             - laneway/internal/units
             - laneway/internal/wire
             - laneway/internal/packet
@@ -80,6 +81,7 @@ linters:
             - laneway/internal/mono
             - laneway/internal/gcm
             - laneway/internal/bound
+            - laneway/internal/claim
             - laneway/internal/units
             - laneway/internal/wire
             - laneway/internal/packet
@@ -112,6 +114,7 @@ linters:
             - laneway/internal/mono
             - laneway/internal/gcm
             - laneway/internal/bound
+            - laneway/internal/claim
             - laneway/internal/units
             - laneway/internal/wire
             - laneway/internal/packet
@@ -160,6 +163,7 @@ linters:
             - laneway/internal/mono
             - laneway/internal/gcm
             - laneway/internal/bound
+            - laneway/internal/claim
             - laneway/internal/units
             - laneway/internal/wire
             - laneway/internal/packet

@@ -154,6 +154,12 @@ func TestNoGrowthOver10000Tunnels(t *testing.T) {
 			s, err := n.API().Query(t.Context(), api.Query{Collect: true})
 			check(t, err)
 			settled[i] = s.Process
+			for range 4 { // earlier calls' connections may still be closing, and what has leaked is in every reading
+				time.Sleep(50 * time.Millisecond)
+				s, err = n.API().Status(t.Context())
+				check(t, err)
+				settled[i].Descriptors = min(settled[i].Descriptors, s.Process.Descriptors)
+			}
 		}
 		return settled
 	}

@@ -45,5 +45,5 @@ func (t *tunnel) countCaller(asker *tunnel, now mono.Time) wire.Callers {
 func (d *Discovery) SetLaneway(peer *pki.Peer, laneway bool) {
 	d.served.Lock()
 	defer d.served.Unlock()
-	d.tunnels.of(peer).laneway = laneway
+	d.tunnelOf(peer).laneway = laneway
 }

@@ -12,7 +12,7 @@ import (
 
 // Save adds to a saved peer all that is known of where it can be reached.
 func (d *Discovery) Save(peer *pki.Peer, saved *handover.Peer) {
-	if t := d.tunnels.of(peer); t != nil {
+	if t := d.tunnelOf(peer); t != nil {
 		saved.Addrs, saved.Relays, saved.Seen = t.reported, t.relays, []netip.AddrPort{t.seen4, t.seen6}
 	}
 	for _, host := range peer.Addrs {
@@ -28,7 +28,7 @@ func (d *Discovery) Save(peer *pki.Peer, saved *handover.Peer) {
 func (d *Discovery) Inherit(peer *pki.Peer, saved *handover.Peer, now mono.Time) {
 	d.served.Lock()
 	defer d.served.Unlock()
-	if t := d.tunnels.of(peer); t != nil {
+	if t := d.tunnelOf(peer); t != nil {
 		t.reported, t.relays, t.updated = saved.Addrs, saved.Relays, len(saved.Addrs) > 0
 		for _, addr := range saved.Seen {
 			t.see(addr)

@@ -16,6 +16,7 @@ import (
 	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/bound"
+	"laneway/internal/claim"
 	"laneway/internal/config"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
@@ -65,12 +66,13 @@ type Discovery struct {
 	port uint16
 
 	// served is held to change tunnels or any of its entries, since QueryHandlers read them.
-	served  sync.RWMutex
-	tunnels tunnelTable
-	hints   hintTable
-	static  map[netip.Addr][]config.HostPort
-	names   map[string][]netip.Addr // the last good answer for each name in cfg
-	local   []netip.Addr
+	served    sync.RWMutex
+	tunnels   tunnelTable
+	displaced claim.Displaced[*tunnel]
+	hints     hintTable
+	static    map[netip.Addr][]config.HostPort
+	names     map[string][]netip.Addr // the last good answer for each name in cfg
+	local     []netip.Addr
 
 	nextUpdate mono.Time
 	// nextRepeat is when unacknowledged updates are sent again, or 0.
@@ -123,7 +125,7 @@ func (d *Discovery) Handle(now mono.Time, from *pki.Peer, payload []byte) (Outpu
 	case wire.MetaReply, wire.MetaPunch:
 		err = d.learn(&out, now, from, m)
 	case wire.MetaUpdateAck:
-		if t := d.tunnels.of(from); t != nil {
+		if t := d.tunnelOf(from); t != nil {
 			t.repeats = 0
 		}
 	default:

@@ -49,7 +49,7 @@ func (c *QueryHandler) answer(from *pki.Peer, query *wire.Meta, send func(netip.
 	if sought == nil {
 		return
 	}
-	asker := d.tunnels.of(from)
+	asker := d.tunnelOf(from)
 	d.handled.replies.Add(1)
 	send(from.Addrs[0], c.describe(wire.Meta{Type: wire.MetaReply, Form: query.Form, Host: query.Host, Callers: sought.countCaller(asker, now)}, sought))
 
@@ -91,7 +91,7 @@ func addrKnownTo(host, other *pki.Peer) netip.Addr {
 
 // record takes a host's update, which can describe only the host that sent it.
 func (d *Discovery) record(out *Output, from *pki.Peer, update *wire.Meta) error {
-	t := d.tunnels.of(from)
+	t := d.tunnelOf(from)
 	if !d.cfg.Lighthouse.AmLighthouse || t == nil {
 		return nil
 	}

@@ -33,11 +33,15 @@ type tunnel struct {
 // limit on tunnels bounds it.
 type tunnelTable map[netip.Addr]*tunnel
 
-// of returns nil unless peer's first address, which is its identity, is also the
-// first address of the tunnel listed there.
-func (tt tunnelTable) of(peer *pki.Peer) *tunnel {
-	if t := tt[peer.Addrs[0]]; t != nil && t.peer.Addrs[0] == peer.Addrs[0] {
+// tunnelOf finds a peer's tunnel by its first address, which is its identity, though another may have that one second.
+func (d *Discovery) tunnelOf(peer *pki.Peer) *tunnel {
+	identity := peer.Addrs[0]
+	isOwn := func(t *tunnel) bool { return t != nil && t.peer.Addrs[0] == identity }
+	if t := d.tunnels[identity]; isOwn(t) {
 		return t
+	}
+	if i := slices.IndexFunc(d.displaced[identity], isOwn); i >= 0 {
+		return d.displaced[identity][i]
 	}
 	return nil
 }
@@ -70,7 +74,7 @@ func (t *tunnel) appendAddrs(addrs []netip.AddrPort) []netip.AddrPort {
 func (d *Discovery) TunnelUp(now mono.Time, peer *pki.Peer, ownVersion cert.Version, remote netip.AddrPort) Output {
 	d.served.Lock()
 	defer d.served.Unlock()
-	t := d.tunnels.of(peer)
+	t := d.tunnelOf(peer)
 	if t == nil {
 		t = &tunnel{}
 	} else {
@@ -79,7 +83,7 @@ func (d *Discovery) TunnelUp(now mono.Time, peer *pki.Peer, ownVersion cert.Vers
 	t.peer, t.ownVersion = peer, ownVersion
 	t.see(remote)
 	for _, addr := range peer.Addrs {
-		d.tunnels[addr] = t
+		d.displaced.Take(d.tunnels, addr, t)
 		d.hints.pin(addr)
 	}
 
@@ -94,7 +98,7 @@ func (d *Discovery) TunnelUp(now mono.Time, peer *pki.Peer, ownVersion cert.Vers
 
 // SendsUpdates reports whether this host is a lighthouse, and has had an update from peer.
 func (d *Discovery) SendsUpdates(peer *pki.Peer) bool {
-	t := d.tunnels.of(peer)
+	t := d.tunnelOf(peer)
 	return t != nil && t.updated
 }
 
@@ -103,7 +107,7 @@ func (d *Discovery) SendsUpdates(peer *pki.Peer) bool {
 func (d *Discovery) Roamed(peer *pki.Peer, remote netip.AddrPort) {
 	d.served.Lock()
 	defer d.served.Unlock()
-	if t := d.tunnels.of(peer); t != nil {
+	if t := d.tunnelOf(peer); t != nil {
 		t.see(remote)
 	}
 }
@@ -114,7 +118,7 @@ func (d *Discovery) Roamed(peer *pki.Peer, remote netip.AddrPort) {
 func (d *Discovery) TunnelDown(now mono.Time, peer *pki.Peer) {
 	d.served.Lock()
 	defer d.served.Unlock()
-	t := d.tunnels.of(peer)
+	t := d.tunnelOf(peer)
 	if t == nil {
 		return
 	}
@@ -129,11 +133,8 @@ func (d *Discovery) UpdateNow(now mono.Time) { d.nextUpdate = now }
 
 func (d *Discovery) unlist(now mono.Time, t *tunnel) {
 	for _, addr := range t.peer.Addrs {
-		if d.tunnels[addr] == t {
-			delete(d.tunnels, addr)
-			if d.hints.byHost[addr] != nil {
-				d.touch(now, addr)
-			}
+		if d.displaced.Release(d.tunnels, addr, t); d.hints.byHost[addr] != nil {
+			d.touch(now, addr)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"laneway/internal/claim"
 	"laneway/internal/mono"
 	"laneway/internal/replies"
 	"laneway/internal/turn"
@@ -35,6 +36,7 @@ type directory struct {
 	mu        sync.RWMutex
 	peers     map[netip.Addr]*peer // by identity
 	primaries map[netip.Addr]*Tunnel
+	displaced claim.Displaced[*Tunnel]
 	gates     map[netip.Addr]*gate
 	gateBytes int
 	// watched is the gates that Expire looks at: all but those that wait only for SetPrimary.
@@ -87,9 +89,7 @@ func (d *directory) demote(pr *peer) {
 		return
 	}
 	for _, addr := range old.addrs {
-		if d.primaries[addr] == old {
-			delete(d.primaries, addr)
-		}
+		d.displaced.Release(d.primaries, addr, old)
 	}
 	old.primary.Store(false)
 }
@@ -151,7 +151,7 @@ func (d *directory) promote(t *Tunnel) (awaited bool) {
 		if d.primaries[addr] != nil { // another peer's certificate has it too
 			d.version.Add(1)
 		}
-		d.primaries[addr] = t
+		d.displaced.Take(d.primaries, addr, t)
 		if g := d.gates[addr]; g != nil {
 			g.asked, g.again, g.hedged, awaited = 0, 0, false, true
 			d.watched.Add(g, &g.listed)

@@ -215,7 +215,12 @@ func connectAndLoseGateway(t *testing.T) (*stream, *host) {
 }
 
 // passAheadOfTimers lets the next packet come before what was due meanwhile has run.
-func (w *world) passAheadOfTimers(d time.Duration) { w.now = w.now.Add(d) }
+func (w *world) passAheadOfTimers(d time.Duration) {
+	w.now = w.now.Add(d)
+	for _, h := range w.hosts {
+		h.alarm = max(h.alarm, w.now)
+	}
+}
 
 // called returns the gateways that a has asked for, in order.
 func called(a *host, gateways ...*host) (asked []*host) {

@@ -37,3 +37,24 @@ func TestCallsToTwoAddressesOfAHostLoseNothingIfTheRepliesSwap(t *testing.T) {
 		s.nothingLost(flows)
 	})
 }
+
+func TestAnAddressGoesBackWhenItsLaterHolderLeaves(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		lighthouse, caller, later, first := s.AddHost("lighthouse"), s.AddHost("caller"), s.AddHost("later"), s.AddHost("first") // a certificate lists its lowest address first
+		later.Reissue(func(h *pkitest.Host) { h.Networks = append(h.Networks, first.Addr.String()+"/16") })
+		for _, h := range []*sim.Host{caller, first, later} {
+			h.UseLighthouse(lighthouse)
+		}
+		lighthouse.Start()
+		for _, h := range []*sim.Host{caller, first, later} {
+			h.Start()
+			s.run(second)
+		}
+		later.Stop()
+		s.run(second)
+		flows := []*sim.Flow{s.AddFlow(caller, first, 10*ms, 100), s.AddFlow(lighthouse, first, 10*ms, 100)}
+		s.run(second)
+		s.nothingLost(flows)
+		s.want(handshakes(lighthouse) == 0, "the lighthouse began %d handshakes", handshakes(lighthouse))
+	})
+}

@@ -60,7 +60,7 @@ A Laneway sender still waited 4.6 s after a cut of 9.5 s, as a retry that is ove
 
 **Fix** (`plane/outage.go`). Linux undoes one doubling of its timeout for each ICMP "unreachable" that quotes its retry (RFC 6069). While a peer has no tunnel, or its tunnel is being tested for a symptom,
 a segment that repeats the last one after a second or more draws enough of those to keep the timeout under 2 s. The retry itself goes on as before. So the first error comes about 3 s into an outage, and fresh retries keep the call for a new tunnel going.
-[An earlier note](../long-timeouts.md#chasing-the-tail) rejected such ICMP because it "reaches applications as an error". On an open connection it does so only with `IP_RECVERR`. It would end one that is opening, so a SYN draws none.
+[An earlier note](../long-timeouts.md#chasing-the-tail) rejected such ICMP because it "reaches applications as an error". On an open connection it does so with `IP_RECVERR`, and, as a tester showed later, to a program that reads `SO_ERROR` while it waits. The tester knew of none that does either, and a router's ICMP does the same, so the fix stays. It would end one that is opening, so a SYN draws none.
 
 **Cost.** A connection to a dead host retries every 1 to 2 s for the quarter of an hour that it lives, and the host is called for as long. It then ends with `EHOSTUNREACH` in place of `ETIMEDOUT`, as on a LAN.
 Each outbound packet costs one more atomic load. A sender behind a gateway gains only if it has RFC 6069.

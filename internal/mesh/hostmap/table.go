@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"laneway/internal/claim"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -19,6 +20,7 @@ type Table struct {
 	peers map[netip.Addr]*Peer
 	// primaries holds each primary tunnel under every address of its certificate.
 	primaries map[netip.Addr]*Tunnel
+	displaced claim.Displaced[*Tunnel]
 	byLocal   map[wire.Index]*Tunnel
 	// byRemote needs the peer's underlay address to tell tunnels apart, since
 	// peers choose their indexes independently.
@@ -120,9 +122,7 @@ func (tb *Table) SetPrimary(p *Peer, t *Tunnel) {
 		}
 		tb.byUnderlay.remove(old.Path().Addr, old)
 		for _, addr := range old.Cert.Addrs {
-			if tb.primaries[addr] == old {
-				delete(tb.primaries, addr)
-			}
+			tb.displaced.Release(tb.primaries, addr, old)
 		}
 	}
 	if p.primary = t; t != nil {
@@ -132,7 +132,7 @@ func (tb *Table) SetPrimary(p *Peer, t *Tunnel) {
 		tb.byUnderlay.add(t.Path().Addr, t)
 		p.tunnels = append(without(p.tunnels, t), t)
 		for _, addr := range t.Cert.Addrs {
-			tb.primaries[addr] = t
+			tb.displaced.Take(tb.primaries, addr, t)
 		}
 	}
 }
