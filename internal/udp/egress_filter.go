@@ -6,10 +6,12 @@ import (
 	"net/netip"
 	"os"
 	"path"
+	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/google/nftables"
+	"github.com/google/nftables/binaryutil"
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
 )
@@ -20,18 +22,26 @@ import (
 // The table belongs to the netlink socket that made it (Linux 5.12). It goes however the process ends, and 'nft flush ruleset' passes it by.
 type egressFilter struct {
 	owner *nftables.Conn // nil while there is no table
-	// names are compared with the start of a link's. One that ends in a NUL matches only a whole name.
-	names []string
+	rules []nameRule
+}
+
+// nameRule is a shell pattern in a form that nftables can compare.
+type nameRule struct {
+	// start is compared with that of a link's name. One that ends in a NUL matches only a whole name.
+	start string
+	// except has the links that begin so, and yet do not fit the pattern.
+	except []string
 }
 
 // Forbid has the kernel drop what these ports send by any link whose name fits a shell pattern, in place of the last call's.
-// links are the names of those that exist now. It is for one thread at a time. After an error the last call still holds.
+// links are the names of those that exist now. A newer one that may fit carries nothing until the next call names it.
+// It is for one thread at a time. After an error the last call still holds.
 func (p *Ports) Forbid(patterns, links []string) error {
-	next := egressFilter{names: kernelNames(patterns, links)}
-	if slices.Equal(next.names, p.filter.names) {
+	next := egressFilter{rules: nameRules(patterns, links)}
+	if reflect.DeepEqual(next.rules, p.filter.rules) {
 		return nil
 	}
-	if len(next.names) > 0 {
+	if len(next.rules) > 0 {
 		if err := next.install(p.host, p.numbers); err != nil {
 			next.close()
 			return fmt.Errorf("add an nftables table (needs Linux 5.12 and CAP_NET_ADMIN): %w", err)
@@ -42,24 +52,48 @@ func (p *Ports) Forbid(patterns, links []string) error {
 	return nil
 }
 
-// kernelNames turns patterns into what nftables can compare. Whole names and prefixes cover links that have yet to appear.
-func kernelNames(patterns, links []string) (names []string) {
+// nameRules covers links that have yet to appear. The kernel compares only whole names and prefixes, so any other
+// pattern forbids all that begin as it does, but for those that are known not to fit.
+func nameRules(patterns, links []string) (rules []nameRule) {
 	for _, pattern := range patterns {
-		switch stem, isPrefix := strings.CutSuffix(pattern, "*"); {
-		case stem == "" || strings.ContainsAny(stem, `*?[\`):
-			for _, link := range links {
-				if fits, _ := path.Match(pattern, link); fits { // the configuration has checked it
-					names = append(names, link+"\x00")
-				}
-			}
-		case len(stem) >= unix.IFNAMSIZ: // no link has such a name
-		case isPrefix:
-			names = append(names, stem)
-		default:
-			names = append(names, stem+"\x00")
+		rule := nameRule{start: pattern + "\x00"}
+		if wild := strings.IndexAny(pattern, `*?[\`); wild >= 0 {
+			rule.start = pattern[:wild]
 		}
+		if len(strings.TrimSuffix(rule.start, "\x00")) >= unix.IFNAMSIZ { // no link has such a name
+			continue
+		}
+		for _, link := range links {
+			if fits, _ := path.Match(pattern, link); !fits && strings.HasPrefix(link, rule.start) { // the configuration has checked it
+				rule.except = append(rule.except, link)
+			}
+		}
+		rules = append(rules, rule)
 	}
-	return names
+	return rules
+}
+
+// match returns what picks out the rule's links, and adds any set that this needs to a table.
+func (r nameRule) match(conn *nftables.Conn, table *nftables.Table) (match []expr.Any, err error) {
+	if r.start != "" {
+		match = metaIs(expr.MetaKeyOIFNAME, []byte(r.start))
+	}
+	if r.except == nil {
+		return match, nil
+	}
+	others := &nftables.Set{Table: table, Anonymous: true, Constant: true, KeyType: nftables.TypeIFName, KeyByteOrder: binaryutil.NativeEndian}
+	var elements []nftables.SetElement
+	for _, link := range r.except {
+		var name [unix.IFNAMSIZ]byte
+		copy(name[:], link)
+		elements = append(elements, nftables.SetElement{Key: name[:]})
+	}
+	if err := conn.AddSet(others, elements); err != nil {
+		return nil, err
+	}
+	return append(match,
+		&expr.Meta{Key: expr.MetaKeyOIFNAME, Register: 1},
+		&expr.Lookup{SourceRegister: 1, SetName: others.Name, SetID: others.ID, Invert: true}), nil
 }
 
 func (f *egressFilter) install(host netip.Addr, ports []uint16) (err error) {
@@ -85,9 +119,13 @@ func (f *egressFilter) install(host netip.Addr, ports []uint16) (err error) {
 	if err := f.owner.AddSet(ours, elements); err != nil {
 		return err
 	}
-	for _, name := range f.names {
+	for _, rule := range f.rules {
+		links, err := rule.match(f.owner, table)
+		if err != nil {
+			return err
+		}
 		f.owner.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: slices.Concat(
-			metaIs(expr.MetaKeyOIFNAME, []byte(name)),
+			links,
 			metaIs(expr.MetaKeySKUID, binary.NativeEndian.AppendUint32(nil, uint32(os.Geteuid()))), // which no forwarded datagram has
 			sentFrom(host),
 			metaIs(expr.MetaKeyL4PROTO, []byte{unix.IPPROTO_UDP}),

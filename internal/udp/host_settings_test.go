@@ -2,6 +2,7 @@ package udp
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -10,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/nstest"
 )
 
@@ -128,17 +128,31 @@ func TestAHostThatReservesEveryPortStillHasAPool(t *testing.T) {
 }
 
 func TestTheKernelKeepsOurDatagramsOffANewLinkThatAPatternForbids(t *testing.T) {
-	nstest.Enter(t)
-	opts := options()
-	opts.Host = netip.IPv4Unspecified()
-	p := listen(t, opts)
-	if err := p.Forbid([]string{"eth[12]"}, nil); err != nil {
-		t.Fatal(err)
+	for pattern, fits := range map[string]bool{"eth[12]": true, "?th2": true, "e*2": true, "*": true, "eth[13]": false, "*h3": false} {
+		t.Run(pattern, func(t *testing.T) {
+			nstest.Enter(t)
+			opts := options()
+			opts.Host = netip.IPv4Unspecified()
+			p := listen(t, opts)
+			known := []string{"lo", "eth0"}
+			for i := range 4000 {
+				known = append(known, fmt.Sprint("veth", i))
+			}
+			sends := func() bool {
+				return p.NewWriter().Write(Route{To: netip.MustParseAddrPort("198.51.100.1:9")}, []GSOBatch{{Data: []byte{1}}}) == 0
+			}
+			if err := p.Forbid([]string{pattern}, known); err != nil {
+				t.Fatal(err)
+			}
+			if addLink(t, 2); fits && sends() {
+				t.Error("a datagram left by eth2 before it was known")
+			}
+			if err := p.Forbid([]string{pattern}, append(known, "eth2")); err != nil {
+				t.Fatal(err)
+			}
+			if sent := sends(); sent == fits {
+				t.Errorf("once eth2 is known, a datagram leaves by it: %t", sent)
+			}
+		})
 	}
-	addLink(t, 2)
-	var symptom error
-	if p.NewWriter().Write(Route{To: netip.MustParseAddrPort("198.51.100.1:9")}, []GSOBatch{{Data: []byte{1}}}) == 0 {
-		symptom = errors.New("a datagram left by eth2")
-	}
-	knownbug.Always(t, "never-link-carries-for-a-moment", symptom)
 }

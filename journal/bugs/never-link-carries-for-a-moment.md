@@ -17,7 +17,7 @@ The table belongs to a netlink socket, so a crash leaves nothing behind, and a f
 | A routing rule | None matches the link that a look-up ends at, short of putting links in groups |
 | [Looking sooner](withdrawn-hop-loses.md), alone | It only shortens the leak |
 
-**What is left.** Linux 5.10 and 5.11 have no such tables. There the daemon logs a warning, and the link carries until the next look. So does a new link that only a pattern such as `eth[12]` names.
+**What is left.** Linux 5.10 and 5.11 have no such tables. There the daemon logs a warning, and the link carries until the next look.
 A ruleset that was saved with `nft list ruleset` has the table in it, and `nft -f` refuses that whole file while the same daemon runs. That was tried. A table with no owner would load, but would outlive a crash.
 
 **A regression,** found by a tester that is a model. With `listen.host` set, the rule also dropped what another program of that user sent from the same port on the `never` link's own address, as a second overlay's daemon would.
@@ -36,4 +36,7 @@ Beside 12 busy loops on two cores, 12 runs of it and 60 shorter ones counted no 
 
 **Tests.** `TestANeverLinkCarriesNothingAsItsRouteBecomesTheBest` (e2e), and `TestTheKernelKeepsOurDatagramsOffAForbiddenLink`.
 
-**Still open.** `TestTheKernelKeepsOurDatagramsOffANewLinkThatAPatternForbids` shows what is left, as an expected failure.
+**Other patterns.** A new link that only a pattern such as `eth[12]` named still carried until the next look. Such a pattern now forbids every name that begins as it does, but for the links that are known not to fit.
+The price is that a new link which is allowed, such as `eth3`, carries nothing until that look, 10 ms after it appears or 200 ms in a flood of changes.
+Expanding the pattern into names was rejected, as a `*` in the middle has no bound. So was masking bytes of the name: by reading, `nft` has no syntax for that, so a saved ruleset would not load.
+`TestTheKernelKeepsOurDatagramsOffANewLinkThatAPatternForbids` was an expected failure, and now holds it.
