@@ -61,6 +61,9 @@ func SamePair(a, b underlay.Path) bool { return a.Local == b.Local && a.Addr.Add
 // Silent reports whether no port has answered for longer than any timeout.
 func (pr *Pair) Silent(now mono.Time) bool { return pr.asked != 0 && now > pr.overdue }
 
+// dead reports whether it was already Silent at its last trial, and still is. One overdue probe may be chance, and a trial comes only once lanes can do without it.
+func (pr *Pair) dead() bool { return pr.Silent(pr.Tried) }
+
 // Answering reports whether the latest probes, and the latest from our pool, have been answered.
 func (pr *Pair) Answering() bool { return pr.asked == 0 && pr.poolLost == 0 }
 

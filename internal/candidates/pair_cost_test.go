@@ -1,13 +1,11 @@
 package candidates
 
 import (
-	"errors"
 	"net/netip"
 	"slices"
 	"testing"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/underlay"
 	"laneway/internal/uplink"
 	"laneway/internal/uplink/uplinktest"
@@ -30,14 +28,15 @@ func TestNamedLinkTiesWithTheBest(t *testing.T) {
 	if ps.Cost(named) != ps.Cost(private) || ps.Cost(public) != ps.Cost(private)+1 {
 		t.Errorf("the private link costs %d, the named one %d, and the other %d", ps.Cost(private), ps.Cost(named), ps.Cost(public))
 	}
-	t.Run("once the private pair is silent", func(t *testing.T) {
-		private.asked, private.overdue = 1, 1
-		var symptom error
-		if !slices.Contains(ps.Open(ps.Cost(named), 2), public) {
-			symptom = errors.New("the named link shuts out the other public one")
-		}
-		knownbug.Always(t, "named-link-takes-all-traffic", symptom)
-	})
+	if private.asked, private.overdue = 1, 1; ps.Cost(named) != ps.Cost(private) {
+		t.Error("one overdue probe on the private link has made the named one too costly to fail over to")
+	}
+	if private.Tried = 2; !slices.Contains(ps.Open(ps.Cost(named), 2), public) {
+		t.Error("beside a private link that stays silent, the named link shuts out the other public one")
+	}
+	if ps.Answered(private.Route, 3); ps.Cost(named) != ps.Cost(private) {
+		t.Error("the named link does not tie with a private one that is back")
+	}
 	private.Proved = false
 	if ps.Cost(named) != ps.Cost(public) {
 		t.Errorf("with no private way to the peer, the named link costs %d and the other %d", ps.Cost(named), ps.Cost(public))

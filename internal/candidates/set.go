@@ -296,7 +296,7 @@ func (ps *Set) Cost(pr *Pair) int {
 	// With no private pair to tie with, the lower cost would only shut out the other public links.
 	asPrivate := cost - uplink.PublicCost
 	ties := func(other *Pair) bool {
-		return other.Proved && links.PairCost(other.Route, other.theirCost) == asPrivate
+		return other.Proved && !other.dead() && links.PairCost(other.Route, other.theirCost) == asPrivate
 	}
 	if links.JoinsPrivate(pr.Route) && slices.ContainsFunc(ps.Pairs, ties) {
 		return asPrivate

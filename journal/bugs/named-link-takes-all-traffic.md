@@ -1,4 +1,4 @@
-# Partly open: a link in `lanes.links.use` took all the traffic
+# A link in `lanes.links.use` took all the traffic
 
 **Found by** a tester (a model): `manual-use-takes-all-traffic`. Release b7a7fb0 has it too.
 
@@ -12,7 +12,7 @@ The lab's addresses are all private, so no test saw it.
 **Rejected.** Waiving it for all links once any is named, which would put traffic on a public link that nobody named. Waiving it for the links that lead to the same address,
 which misses a peer that has a different address for each link.
 
-**Still open.** A private pair that has died silently still counts. Meanwhile a named public link shuts out an unnamed one, as before. That takes three links, and costs only speed.
-Leaving out silent pairs was considered, but not tried: a pair is silent after one overdue probe, and while the base is still on it, the named link would then be too costly just when it is needed.
+**A dead private pair** still counted, so that a named public link shut out an unnamed one. It no longer counts once it was already overdue at its last trial.
+Leaving out every silent pair was rejected: a pair is silent after one overdue probe, and while the base is still on it, the named link would then be too costly just when it is needed. A trial comes only after the base has left.
 
-**Test.** `TestNamedLinkTiesWithTheBest`, with the open case as an expected failure.
+**Test.** `TestNamedLinkTiesWithTheBest`, which has both cases. The second fix was not run on real daemons.
