@@ -278,11 +278,7 @@ func TestEachHeldHopIsTriedAsOftenAsASingleLink(t *testing.T) {
 			turns++
 		}
 	}
-	var symptom error
-	if turns == 0 {
-		t.Fatal("the hops take no turns")
-	} else if turns < 7 {
-		symptom = fmt.Errorf("the first hop is tried %d times in four minutes", turns)
+	if turns < 7 {
+		t.Errorf("the first hop is tried %d times in four minutes", turns)
 	}
-	knownbug.Always(t, "hops-take-turns-slowly", symptom)
 }

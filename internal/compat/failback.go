@@ -121,12 +121,15 @@ func (f *failback) holdToHop(v View, inUse int) {
 	}
 }
 
-// nextHop gives a held primary's turn to another of its route's next hops.
-func (f *failback) nextHop(v View) {
+// nextHop gives a held primary's turn to another of its route's next hops, and returns how many take turns.
+func (f *failback) nextHop(v View) int {
 	hops := slices.DeleteFunc(slices.Clone(v.Hops(f.primary, false)), func(link int) bool { return link == 0 })
-	if i := slices.Index(hops, f.primary.Link); i >= 0 {
-		f.primary.Link = hops[(i+1)%len(hops)]
+	i := slices.Index(hops, f.primary.Link)
+	if i < 0 {
+		return 1
 	}
+	f.primary.Link = hops[(i+1)%len(hops)]
+	return len(hops)
 }
 
 // found takes an answer on another path than the one in use, and reports whether an attempt was waiting for it.
@@ -260,10 +263,11 @@ func (w *Monitor) abandon(v View, target *path.Path, now mono.Time) {
 	f.endAttempt()
 	switch f.retry.At = now.Add(failbackGap); {
 	case tested || !flowing(v, 2*memory, now): // probes are cheap, but a test that fails has cost the data a moment
-		f.retry.Fail(nil, failbackGap, maxBackoff, now)
+		hops := 1
 		if f.leavesBackup && !w.probesWork(v) { // betterBackups needs probes
-			f.nextHop(v)
+			hops = f.nextHop(v)
 		}
+		f.retry.Fail(nil, failbackGap, max(failbackGap, maxBackoff/time.Duration(hops)), now)
 	case !f.leavesBackup || tried != f.on(tried.Port):
 	case w.record.Link(f.primary).LeftFor(holdDown, now) == path.Narrow: // it may drop the peer's long datagrams, which no probe shows
 	case tried == f.primary && v.Ports > 1:

@@ -1,4 +1,4 @@
-# Open: from a backup, IPv6's next hops are tried too seldom
+# From a backup, IPv6's next hops were tried too seldom
 
 **Found by** the `wlinks4` tester, a model: `wlinks4-hops-take-turns-slowly`. Promise H3.
 
@@ -7,8 +7,10 @@ It took 18 s before [the hops took turns](ipv6-returns-to-a-dead-next-hop.md), s
 
 **Cause.** `failBack` tests one hop for each back-off, which grows to 30 s.
 
-**Rejected.** Neither was tried.
-- Undoing the turns. If only the second hop mends, the tunnel would stay on the backup for good.
-- Dividing the back-off by the number of hops. A test by a link that only sends loses some of the peer's packets, so more tests would trade a late return for lost data.
+**Fix.** The back-off's limit is divided among the hops, so each is tested every 30 s, as a single link is.
 
-**Test.** `TestEachHeldHopIsTriedAsOftenAsASingleLink` (package compat) is an expected failure.
+**Cost.** A test by a link that only sends loses some of the peer's packets. That happens once in 30 s for each such hop, and not once for all of them. A test by a hop that is dead both ways never reaches the peer.
+
+**Rejected.** Undoing the turns. If only the second hop mends, the tunnel would stay on the backup for good.
+
+**Test.** `TestEachHeldHopIsTriedAsOftenAsASingleLink` (package compat).
