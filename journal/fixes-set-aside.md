@@ -5,7 +5,6 @@ So the tree went back to c63caf53, with only [one later fix](bugs/nebulas-thread
 
 - b5136596 cut a Nebula pair off when one of its two relays stopped. The marking key of 6b2e393c made `join` gut a config that an export was merged into.
 - 012ee5ca and 9949527c lack lines in the list of handed-over fields. `TestNebulaPeerIsLedOffALossyPath` failed the one full run that had them.
-- `TestRoutingTableIsObeyed` failed two full runs of three, once at c63caf53 (seed 411133855). `TestALinkComesAndGoes` fails 5 of 48 with 16 copies on 5 cores. Neither is traced.
 
 ## Finds that have no test in this tree
 

@@ -18,8 +18,6 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 - Relayed traffic behind a random-port NAT [stalled for 10 s](windows-check.md) with seven paths of eight dead.
 - A daemon of commit da8302b [vanished after an upgrade](bugs/refused-thread-ends-the-daemon.md).
 - Daemons that stopped together on one machine [waited over 10 s for its kernel](bugs/daemon-does-not-stop.md).
-- In a full run on an idle machine, `TestALinkComesAndGoes` (seed 563765112) had only 28% on one of two equal links, 15 s after the other returned. By itself it then passed 64 runs of 64.
-  The vetting of moves was suspected, but that proves nothing either way: without it, 48 of 48 passed.
 - `TestOrderOfWholeAndFragmentedDatagrams` saw reordering once. It has passed in every full run since.
 - In 4 of 20 runs of `audit-chaos`, [TCP segments were lost beside `window_queue` drops](proving-a-change-of-tunnel.md#chaos), on paths that may not have been full.
 - In runs with upgrades, up to 0.04% of UDP to a relayed Nebula was lost.

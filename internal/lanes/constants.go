@@ -30,6 +30,10 @@ const (
 	unprovedRetry = 30 * time.Second
 )
 
+// backupDelay is how long a search keeps to links that cost no more than the base's. A host that waits for a core is as silent as
+// a dead link, and a backup may be metered. For a near peer, the fourth round is the first to pass it.
+const backupDelay = 200 * time.Millisecond
+
 // Rates and loss.
 const (
 	// rateMemory is the time constant of a lane's rates and loss.

@@ -138,7 +138,8 @@ func (f *failover) Draw(n int, need path.Need, now mono.Time) (paths []*path.Pat
 	if f.manager.Failover().Rounds > 1 {
 		f.paths.ReadmitPrimary()
 	}
-	guess, pairs, tried := &f.base().RTT, f.pairs.openPairs(now), f.manager.Tried()
+	f.pairs.prepareDraw(now)
+	guess, pairs, tried := &f.base().RTT, f.pairs.usablePairs(f.pairs.costLimit(now), now), f.manager.Tried()
 	var seekers []*path.Path
 	switch need {
 	case path.Replace, path.Explore:

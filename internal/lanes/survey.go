@@ -94,17 +94,21 @@ func (sv *survey) hopeful(now mono.Time) bool {
 
 func (sv *survey) train(flows int, why path.Priority, now mono.Time) {
 	s := sv.scheduler
+	sv.pairs.prepareDraw(now)
+	// A search may go beyond this limit, but the scheduler would keep probing what it drew meanwhile.
+	limit := sv.pairs.baseCost()
 	// A path that has never answered is closed to us, where one that fails now and then must be remembered.
-	s.Prune(func(p *path.Path) bool { return p.Answered == 0 && p.State(now) == path.Failed })
+	s.Prune(func(p *path.Path) bool {
+		return p.Answered == 0 && p.State(now) == path.Failed || !sv.pairs.within(limit, p.Route)
+	})
 	for _, l := range sv.lanes {
 		if l.path != nil {
 			s.Add(l.path)
 		}
 	}
-	// The lanes' own paths can fill the set of candidates, and their proofs spend the budget. A link that has come back must be probed all the same.
-	pairs, wanted := sv.pairs.openPairs(now), s.Wanted(flows, now)
-	if sv.pairs.redrawn {
-		wanted, why = max(wanted, min(candidates.PairTrials*len(pairs), schedule.MinPaths)), path.Handshake
+	pairs, wanted := sv.pairs.usablePairs(limit, now), s.Wanted(flows, now)
+	if sv.pairs.redrawn { // the lanes' proofs may have spent the budget
+		why = path.Handshake
 	}
 	if !sv.demand.spread { // flows that have only begun together are worth no NAT sessions yet
 		flows = sv.demand.transfers
@@ -112,15 +116,37 @@ func (sv *survey) train(flows int, why path.Priority, now mono.Time) {
 	if sv.paths.Closed() {
 		sv.puncher.askToOpen(candidates.ForSpeed(flows, s.Width()), false, now)
 	}
-	for _, p := range sv.paths.Spares(pairs, wanted, flows, &sv.base().RTT, now, func(p *path.Path) bool { return !s.Has(p) && !p.MayHaveFailed(now) }) {
-		s.Add(p)
+	// The lanes' own paths, or those of another link, can fill the set of candidates. Every link must be probed all the same.
+	if bare := sv.withoutSpares(pairs); len(bare) > 0 {
+		wanted -= sv.draw(bare, min(candidates.PairTrials*len(bare), schedule.MinPaths, s.Room()), flows, now)
 	}
+	sv.draw(pairs, wanted, flows, now)
 	if sv.host.Budget.Spend(why, s.TrainLength(), 0, now) {
 		sv.pairs.redrawn, sv.trained = false, now
 		for _, p := range s.Train() {
 			sv.probe(p, wire.Probe{}, 0, now)
 		}
 	}
+}
+
+// withoutSpares returns those of several pairs of addresses by which the scheduler has no path for a lane to move to.
+func (sv *survey) withoutSpares(pairs []*candidates.Pair) []*candidates.Pair {
+	if len(pairs) < 2 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(pairs), func(pr *candidates.Pair) bool {
+		return sv.scheduler.HasSpare(func(p *path.Path) bool { return candidates.SamePair(p.Route, pr.Route) })
+	})
+}
+
+// draw gives the scheduler up to n more candidates from some pairs, and returns how many.
+func (sv *survey) draw(pairs []*candidates.Pair, n, flows int, now mono.Time) int {
+	s := sv.scheduler
+	drawn := sv.paths.Spares(pairs, n, flows, &sv.base().RTT, now, func(p *path.Path) bool { return !s.Has(p) && !p.MayHaveFailed(now) })
+	for _, p := range drawn {
+		s.Add(p)
+	}
+	return len(drawn)
 }
 
 // stallLoss is how close to a peer's late answer a loss must be found, to be put down to the same stall.

@@ -23,18 +23,25 @@ type pairChooser struct {
 	redrawn bool
 }
 
-// costLimit returns what a lane's path may cost, which is as much as the base's. A search
-// that has not moved the base within a timeout may take any.
+// costLimit returns what a lane's path may cost. A search that has not moved the base in time may take any.
 func (pc *pairChooser) costLimit(now mono.Time) int {
-	if since := pc.manager.ProbedSince(pc.base()); since != 0 && pc.base().MayHaveFailed(now) && now.Sub(since) >= pc.timeout() {
+	if since := pc.manager.ProbedSince(pc.base()); since != 0 && pc.base().MayHaveFailed(now) && now.Sub(since) >= max(pc.timeout(), backupDelay) {
 		return candidates.AnyCost
 	}
+	return pc.baseCost()
+}
+
+// baseCost is the limit for a path that is taken by choice.
+func (pc *pairChooser) baseCost() int {
 	return min(pc.paths.CostOf(pc.base().Route), candidates.AnyCost)
 }
 
 func (pc *pairChooser) affordable(p *path.Path, now mono.Time) bool {
-	limit := pc.costLimit(now)
-	return pc.paths.CostOf(p.Route) <= limit && (limit == candidates.AnyCost || !pc.leftForLoss(p.Route))
+	return pc.within(pc.costLimit(now), p.Route)
+}
+
+func (pc *pairChooser) within(limit int, route plane.Path) bool {
+	return pc.paths.CostOf(route) <= limit && (limit == candidates.AnyCost || !pc.leftForLoss(route))
 }
 
 // leftForLoss reports whether the base is on a backup because a route's link was lossy. No lane takes that link before the base is back.
@@ -50,9 +57,9 @@ func (pc *pairChooser) onLossyLink(now mono.Time) bool {
 	return pc.record.LinkIsLossy(pc.base().Route, now) && slices.ContainsFunc(pc.lanes, loses) && !slices.ContainsFunc(pc.lanes, queued)
 }
 
-// usablePairs returns those that lanes may take now.
-func (pc *pairChooser) usablePairs(now mono.Time) []*candidates.Pair {
-	limit, used := pc.costLimit(now), pc.paths.PairOf(pc.base().Route)
+// usablePairs returns those that lanes may take within a limit of cost.
+func (pc *pairChooser) usablePairs(limit int, now mono.Time) []*candidates.Pair {
+	used := pc.paths.PairOf(pc.base().Route)
 	return slices.DeleteFunc(pc.paths.Open(limit, now), func(pr *candidates.Pair) bool {
 		return pr != used && limit != candidates.AnyCost && pc.leftForLoss(pr.Route)
 	})
@@ -117,11 +124,10 @@ func (pc *pairChooser) reviewHops() {
 	pc.paths.ByHops = pc.paths.ByBackups || pc.manager.Failover().Rounds > 1 || base.Link != 0 && pc.paths.Hops(base) != nil
 }
 
-// openPairs returns the pairs of addresses that new paths are drawn from.
-func (pc *pairChooser) openPairs(now mono.Time) []*candidates.Pair {
+// prepareDraw brings up to date the pairs of addresses, and the next hops, that new paths are drawn from.
+func (pc *pairChooser) prepareDraw(now mono.Time) {
 	pc.refreshPairs(now)
 	pc.reviewHops()
-	return pc.usablePairs(now)
 }
 
 // reviewPairs keeps a tunnel on the cheapest pairs of addresses that work. Failover finds a way off a
@@ -152,7 +158,7 @@ func (pc *pairChooser) reviewPairs(moving bool, now mono.Time) {
 		pc.scheduler.Prune(func(p *path.Path) bool { return !pc.affordable(p, now) })
 	}
 	// Candidates are drawn afresh for a pair that has come back, as its old ones are held down or gone.
-	if open := pc.usablePairs(now); !slices.Equal(open, pc.drawn) {
+	if open := pc.usablePairs(pc.baseCost(), now); !slices.Equal(open, pc.drawn) {
 		grew := slices.ContainsFunc(open, func(pr *candidates.Pair) bool { return !slices.Contains(pc.drawn, pr) })
 		if pc.drawn = open; pc.scheduler != nil {
 			pc.scheduler.Prune(func(p *path.Path) bool { return grew || !slices.Contains(open, ps.PairOf(p.Route)) })

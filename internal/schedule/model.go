@@ -10,7 +10,11 @@ import (
 )
 
 // load is what lanes put on a candidate's bottleneck.
-type load struct{ flows, goodput float64 }
+type load struct {
+	flows, goodput float64
+	// limited counts those of the flows that it holds back.
+	limited float64
+}
 
 // model is the paths as they are believed to be at one time.
 type model struct {
@@ -84,10 +88,14 @@ func (s *Scheduler) charge(m *model, l Lane, sign float64) {
 		return
 	}
 	on := s.byPath[l.Path]
+	limited := m.limits(l, on)
 	for _, c := range s.candidates {
 		share := sign * c.shares(on)
 		m.loads[c.slot].flows += share * l.Flows
 		m.loads[c.slot].goodput += share * l.Goodput
+		if limited {
+			m.loads[c.slot].limited += share * l.Flows
+		}
 	}
 }
 
@@ -144,6 +152,16 @@ func (m *model) holdsBack(lane int, other *candidate) bool {
 	return m.lanes[lane].Policed && !m.lanes[lane].Rising || other.samples > 0 && (longer(delay-c.base(), other.wait()) || far)
 }
 
+// contenders returns how many of our flows on c would lose by it if one of some lanes joined them. Flows that have made no queue
+// and met no limit send at a pace of their own, and what they carry is not what the path could. Beside a full lane they do not count.
+func (m *model) contenders(c *candidate, lanes ...int) float64 {
+	pressed := func(i int) bool { return m.lanes[i].Full && m.holdsBack(i, c) }
+	if m.settled && !m.free(c) && m.loads[c.slot].limited <= 1.0/sharedScore && slices.ContainsFunc(lanes, pressed) {
+		return 0
+	}
+	return m.loads[c.slot].flows
+}
+
 // suffers reports whether a lane's path costs it anything: it loses data, or delays a packet's worth more than the nearest path would.
 // By Little's law, a lane with less than that in a queue sends all that it has to, and what its probes met was a host's stall.
 // What was lost before stale is put down to the failure then.
@@ -154,7 +172,9 @@ func (m *model) suffers(lane int, stale mono.Time) bool {
 }
 
 // limited reports whether a lane's path is what limits it. BBR keeps too short a queue to count as Full.
-func (m *model) limited(lane int) bool { return m.lanes[lane].Full || m.long(m.on[lane].wait()) }
+func (m *model) limited(lane int) bool { return m.limits(m.lanes[lane], m.on[lane]) }
+
+func (m *model) limits(l Lane, on *candidate) bool { return l.Full || m.long(on.wait()) }
 
 // long reports whether a wait stands out from the noise.
 func (m *model) long(wait time.Duration) bool { return wait > calmRatio*(m.noise+path.Resolution) }

@@ -188,7 +188,7 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 
 	worths := make([]float64, len(s.candidates))
 	for _, c := range spare {
-		worths[c.slot] = m.worth(c, 1, m.loads[c.slot].flows)
+		worths[c.slot] = m.worth(c, 1, m.contenders(c, m.loaded...))
 	}
 	slices.SortStableFunc(spare, func(a, b *candidate) int { return cmp.Compare(worths[b.slot], worths[a.slot]) })
 	// Lanes that are found to share must part at once, so paths are made ready for all but one.
@@ -301,7 +301,7 @@ func (s *Scheduler) bestMove(m *model, lanes []int, ready []*candidate, turn boo
 				continue
 			}
 			share := c.shares(from)
-			g := m.worth(c, l.Flows, m.loads[c.slot].flows-share*l.Flows) / staying
+			g := m.worth(c, l.Flows, m.contenders(c, i)-share*l.Flows) / staying
 			escapes := share < 1.0/sharedScore || why == Slow && l.throttled(m.prior) // a throttle may act on one port pair alone
 			if g > gain && escapes && (why == Shared || m.holdsBack(i, c)) {
 				best, gain, ok = Move{i, c.Path, why}, g, true

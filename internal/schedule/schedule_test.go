@@ -34,6 +34,8 @@ type network struct {
 	sent   uint64
 	// late is a path whose probes wait for a core.
 	late *path.Path
+	// paced has the links whose flows keep to a rate of their own, and so make no queue.
+	paced map[int]bool
 }
 
 func newNetwork(delays []time.Duration) *network {
@@ -53,6 +55,15 @@ func (n *network) add(link int) *path.Path {
 	return p
 }
 
+// open puts a lane on each of some links, and sends a train while the queues are empty.
+func (n *network) open(links ...int) {
+	for _, link := range links {
+		n.lanes = append(n.lanes, schedule.Lane{Path: n.add(link)})
+		n.lanes[len(n.lanes)-1].Path.InUse = true
+	}
+	n.train()
+}
+
 // flows returns how many transfers each link has.
 func (n *network) flows() []float64 {
 	flows := make([]float64, len(n.delays))
@@ -66,7 +77,7 @@ func (n *network) flows() []float64 {
 func (n *network) train() {
 	delays := slices.Clone(n.delays)
 	for link, flows := range n.flows() {
-		if flows >= 1 {
+		if flows >= 1 && !n.paced[link] {
 			delays[link] += 10*ms + time.Duration(n.random.Int64N(int64(5*ms)))
 		}
 	}
@@ -266,11 +277,7 @@ func TestRateBehindAQueueThatHasGoneIsNotACapacity(t *testing.T) {
 func TestLanesPartOnlyIfTheirQueueHoldsThemBack(t *testing.T) {
 	for goodput, parts := range map[float64]bool{0.5e6: false, 50e6: true} {
 		n := newNetwork([]time.Duration{ms, ms, ms})
-		for _, link := range []int{0, 1, 1} {
-			n.lanes = append(n.lanes, schedule.Lane{Path: n.add(link)})
-			n.lanes[len(n.lanes)-1].Path.InUse = true
-		}
-		n.train()
+		n.open(0, 1, 1)
 		for i := range n.lanes[1:] {
 			n.lanes[1+i].Flows, n.lanes[1+i].Goodput = 1, goodput
 		}
@@ -286,6 +293,62 @@ func TestLanesPartOnlyIfTheirQueueHoldsThemBack(t *testing.T) {
 		}
 		if parted != parts {
 			t.Errorf("flows of %g bit/s parted: %t", goodput, parted)
+		}
+	}
+}
+
+// Its link may have become a backup. Answers on it no longer count, so its probation would never end.
+func TestPathThatIsPrunedIsProbedNoMore(t *testing.T) {
+	for _, careful := range []bool{true, false} {
+		n := newNetwork([]time.Duration{ms, ms, ms})
+		n.open(0, 1, 1)
+		for i := range n.lanes[1:] {
+			n.lanes[1+i].Flows, n.lanes[1+i].Goodput, n.lanes[1+i].Careful = 1, rate/2, careful
+		}
+		var failed mono.Time
+		if !careful { // which puts every path on probation
+			failed = n.now
+		}
+		for end := n.now.Add(time.Second); len(n.Probation(n.now)) == 0; n.now = n.now.Add(path.ReportInterval) {
+			if n.now > end {
+				t.Fatal("no path is on probation")
+			}
+			n.train()
+			for p := range n.linkOf {
+				n.prove(p, n.now)
+			}
+			n.Rebalance(n.lanes, 1440, failed, n.now)
+		}
+		n.Prune(func(*path.Path) bool { return true })
+		if paths := n.Probation(n.now.Add(path.ReportInterval)); len(paths) > 0 {
+			t.Errorf("for a lane that is careful %t, %d paths are still probed", careful, len(paths))
+		}
+	}
+}
+
+// The second link was full a moment ago, which showed that its lanes share it. Now only slow UDP is left there.
+func TestTransferMovesToALinkWhoseFlowsMakeNoQueue(t *testing.T) {
+	for _, paced := range []bool{true, false} {
+		n := newNetwork([]time.Duration{ms, ms})
+		n.open(0, 0, 0, 0, 0, 1, 1, 1, 1)
+		for i := range n.lanes[1:] {
+			l := &n.lanes[1+i]
+			if l.Flows, l.Goodput, l.Full = 2, rate/4, true; i >= 4 {
+				l.Goodput, l.Full = rate/16, !paced
+			}
+		}
+		var moves []schedule.Move
+		for i := 0; i < 100 && len(moves) == 0; i++ {
+			n.now, n.paced = n.now.Add(20*ms), map[int]bool{1: paced && i >= 20}
+			n.train()
+			plan := n.Rebalance(n.lanes, 1440, 0, n.now)
+			for _, p := range plan.Validate {
+				n.prove(p, n.now)
+			}
+			moves = slices.DeleteFunc(plan.Moves, func(m schedule.Move) bool { return m.Lane == 0 || n.linkOf[m.To] == 0 })
+		}
+		if want := map[bool]int{true: 1}[paced]; len(moves) != want {
+			t.Errorf("%d lanes joined flows that are paced %t, want %d", len(moves), paced, want)
 		}
 	}
 }

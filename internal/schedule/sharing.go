@@ -141,6 +141,14 @@ func (s *Scheduler) Wanted(flows int, now mono.Time) int {
 	return s.length - len(s.candidates)
 }
 
+// Room returns how many more candidates Wanted would leave in place.
+func (s *Scheduler) Room() int { return min(s.length+MinPaths, MaxPaths) - len(s.candidates) }
+
+// HasSpare reports whether a candidate that is not in use meets a condition.
+func (s *Scheduler) HasSpare(such func(*path.Path) bool) bool {
+	return slices.ContainsFunc(s.candidates, func(c *candidate) bool { return !c.InUse && such(c.Path) })
+}
+
 // Width returns how many candidates are worth a session in the peer's NAT, or 0.
 func (s *Scheduler) Width() int { return s.width }
 
@@ -182,8 +190,11 @@ func (s *Scheduler) Prune(unwanted func(*path.Path) bool) (removed []*path.Path)
 	return removed
 }
 
-// remove gives c's slot to the last candidate.
+// remove ends any probation of c, and gives its slot to the last candidate.
 func (s *Scheduler) remove(c *candidate) {
+	s.wanted = slices.DeleteFunc(s.wanted, func(other *candidate) bool { return other == c })
+	s.vetting.forget(c)
+	s.baseVetting.forget(c)
 	last := s.candidates[len(s.candidates)-1]
 	for _, other := range s.candidates {
 		other.scores[c.slot], other.scores[last.slot] = other.scores[last.slot], 0

@@ -47,6 +47,13 @@ func (v *vetting) begin(from, to *candidate, now mono.Time) {
 	}
 }
 
+// forget ends it if it is of a path that is no longer a candidate.
+func (v *vetting) forget(c *candidate) {
+	if v.candidate == c || v.from == c {
+		*v = vetting{}
+	}
+}
+
 // compare takes one look at whether the lane's own path is the worse.
 func (v *vetting) compare(m *model, stale mono.Time) {
 	if lane := slices.Index(m.on, v.from); lane >= 0 && v.underWay(m.now) {

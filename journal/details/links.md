@@ -89,7 +89,7 @@ or under `handshake` once the tunnel has timed out.
 
 | Tunnel | A link fails | It comes back |
 |---|---|---|
-| With Laneway | Its lanes and the base move to other links, and to a backup if no better one answers. They also leave a link that loses over about 5% for one that loses clearly less, unless a queue explains the loss. Order is kept | It is tried every 2 s at most while data flows, or every 30 s if it has never answered, and flows return |
+| With Laneway | Its lanes and the base move to other links, and to a backup if no better one answers for 200 ms. They also leave a link that loses over about 5% for one that loses clearly less, unless a queue explains the loss. Order is kept | It is tried every 2 s at most while data flows, or every 30 s if it has never answered, and flows return |
 | With Nebula | The tunnel moves, and the peer logs a roam. It also leaves a lossy link for a backup that answers 111 probes in a row, unless a queue explains the loss | The tunnel returns within 30 s, unless it left for a link as good after a lost carrier or address |
 | New | The handshake is sent by every equal link from its second try, and by backups from its third | |
 
@@ -97,7 +97,7 @@ A failover takes the first backup that answers, and then moves to a better one t
 
 A better link is taken again only once probes show that it loses no more than the one in use. That takes about 190 of them.
 A Nebula answers probes with `recv_error`. If it sends none, or this host accepts none, its tunnel leaves neither a lossy link for a backup, nor a backup for a better one.
-It tries the best link with a single test, slowing to one in 30 s, in which IPv6's next hops take turns. That may return it to a lossy link, and if the link only sends, a test can lose some of the peer's packets.
+It tries the best link with a single test, slowing to one in 30 s for each of IPv6's next hops. That may return it to a lossy link, and if the link only sends, a test can lose some of the peer's packets.
 
 A VPN may itself run over the overlay, so a live tunnel does not fail over to a peer's address in one, unless it is in `lanes.links.backup`. As with Nebula, a new
 tunnel takes it once the old one has timed out. Either way the tunnel leaves the VPN within 30 s of a better link's return.
