@@ -17,6 +17,8 @@ const (
 	NeedsNebula19 = "the rules that 'laneway fleet export' wrote for this gateway need Nebula 1.9 or later"
 	// ReplacesKey is a map in pki. It makes the ca or cert beside it a stand-in for the host's own, while that has the CredentialDigest given.
 	ReplacesKey = "x-replaces"
+	// ForNebula takes the place of that digest for a value that Laneway never needs.
+	ForNebula = "only for Nebula"
 	// exportedRuleKey is in each exported rule, and so stays with it in whatever file a tool merges it into.
 	exportedRuleKey = "x-from-export"
 )
@@ -106,7 +108,7 @@ func (own ownCredentials) overrule(r *report, file *node) {
 			own[name] = given
 		case own[name] != nil:
 			digest, err := CredentialDigest(own[name].text)
-			if err == nil && digest != replaces.fields[name].text {
+			if replaced := replaces.fields[name].text; replaced == ForNebula || err == nil && digest != replaced {
 				pki.set(name, own[name])
 			} else if errors.Is(err, fs.ErrPermission) {
 				r.warn(own[name].problem("pki."+name, fmt.Sprintf("%v, so the one in %s is used", err, given.file)))

@@ -10,6 +10,6 @@
 
 **Not chosen.** Reporting the fingerprints. An adopted network lists hundreds that have expired, which would not fit a report, and the authority forgets a fingerprint a few renewals later.
 
-**Limits.** Nebula knows only fingerprints, so it needs another export after the peer's next renewal. A host that bars more than about 40 peers reports no settings, and `export` then asks for `--config`.
+**Limits.** Nebula knows only fingerprints, so it needs another export after the peer's next renewal. For a host that bars more than about 40 peers, `export` stops until it is given `--config`.
 
-**Test.** `TestAnExportRefusesTheRenewalsOfAPeerOnTheHostsOwnBlocklist`.
+**Tests.** `TestAnExportRefusesTheRenewalsOfAPeerOnTheHostsOwnBlocklist` and `TestAnExportNeedsTheSettingsOfAHostThatBarsTooManyToReport`.

@@ -2,6 +2,7 @@ package fleetcmd
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -114,7 +115,9 @@ func (o *exportOptions) forHost(f *fleet, name string) (*exported, error) {
 	if err != nil {
 		return nil, err
 	}
-	if own != nil {
+	if own != nil && own.BarsMore {
+		return nil, errors.New("the host's own blocklist names too many peers to report, and Nebula would admit their renewals: give its settings with --config")
+	} else if own != nil {
 		renewals, err := f.Renewals(f.ctx, own.Barred)
 		if err != nil {
 			return nil, err

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -280,4 +281,24 @@ func TestAnExportIsForTheKeyThatWasSignedLast(t *testing.T) {
 			t.Errorf("the export is for the replaced key, which is in %q", folder)
 		}
 	}
+}
+
+func TestAnExportNeedsTheSettingsOfAHostThatBarsTooManyToReport(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	var list, groups []string
+	for i := range 50 {
+		groups = append(groups, fmt.Sprintf("g%049d", i))
+	}
+	for i := range 4 {
+		list = append(list, strconv.Quote(pki.Fingerprint(r.add(fmt.Sprint("guest", i), "--groups", strings.Join(groups, ",")).cert())))
+	}
+	h := r.add("picky")
+	own := write(t, h.file("own.yml"), "pki: {blocklist: ["+strings.Join(list, ",")+"]}")
+	check(t, h.load())
+	h.start().await("refused an export", func() bool {
+		_, err := r.try("export", "picky")
+		return err != nil && strings.Contains(err.Error(), "--config")
+	})
+	r.run("export", "picky", "--config", own)
 }

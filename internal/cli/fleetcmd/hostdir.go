@@ -162,8 +162,8 @@ func (d *hostDir) lackingCredentials() map[string]string {
 		own = f.Config.PKI
 	}
 	// No error counts here, since the export makes up for what cannot be read.
-	lacking := map[string]string{}
-	if cas, _ := pki.ReadCerts(own.CA); len(cas) == 0 { // the policy adds the fleet's, and takes away the retired ones
+	lacking := map[string]string{"ca": config.ForNebula} // one that still runs would go back to CAs that the fleet has ended
+	if cas, _ := pki.ReadCerts(own.CA); len(cas) == 0 {  // the policy adds the fleet's, and takes away the retired ones
 		lacking["ca"], _ = config.CredentialDigest(own.CA)
 	}
 	if certs, _ := pki.ReadCerts(own.Cert); pki.EncodeCerts(pki.ByVersion(certs)...) != pki.EncodeCerts(pki.ByVersion(d.own.Certs)...) {

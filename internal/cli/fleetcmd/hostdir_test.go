@@ -293,3 +293,19 @@ func TestAnExportIsKnownInAnyStyle(t *testing.T) {
 		t.Errorf("this is taken for the operator's: %s", sorted)
 	}
 }
+
+func TestJoinLeavesAnExportsCAsToANebulaThatStillRuns(t *testing.T) {
+	t.Parallel()
+	r, partner := newRig(t), read(t, newRig(t).file("ca.crt"))
+	write(t, r.file("other-cas.pem"), partner)
+	h := r.serve().add("back") // whose own config.yml has that CA too
+	r.run("status")
+	r.put("other-cas.pem", "# none now\n")
+	h.takeExport("back")
+	token := r.token()
+	var nebulas struct{ PKI struct{ CA string } }
+	check(t, yaml.Unmarshal([]byte(read(t, h.join(token).join(token).file(memberFile))), &nebulas))
+	if nebulas.PKI.CA != read(t, r.file("ca.crt")) || !strings.Contains(h.own.PKI.CA, partner) {
+		t.Errorf("Nebula would read %q, and Laneway reads %q", nebulas.PKI.CA, h.own.PKI.CA)
+	}
+}

@@ -116,16 +116,27 @@ func (s *session) request(ctx context.Context, wait bool) (*policy.Signed, *prot
 	if written != nil && written.state == state { // or else the next report follows soon
 		r.Stored, r.Wait = written.err == nil, wait && s.confirmed
 	}
-	r.Problems, r.Own = s.problems, s.Daemon.Own()
-	r.Own.Barred = state.barred(cfg.PKI.Blocklist)
-	if encoded, _ := json.Marshal(r.Own); len(encoded) > maxOwn { // it holds nothing that could fail
-		r.Own = nil
-	}
+	r.Problems, r.Own = s.problems, describeOwn(s.Daemon.Own(), state.barred(cfg.PKI.Blocklist))
 	if err := s.client.Identify(ctx, id.Curve(), id.PrivateKey()); err != nil {
 		return nil, nil, err
 	}
 	update, err := s.witness.sync(ctx, s.client, state, r)
 	return state.Policy, update, err
+}
+
+// describeOwn returns as much as a request has room for, or nil.
+func describeOwn(own *policy.Own, barred policy.Holders) *policy.Own {
+	fits := func() bool {
+		encoded, _ := json.Marshal(own) // it holds nothing that could fail
+		return len(encoded) <= maxOwn
+	}
+	if own.Barred = barred; !fits() {
+		own.Barred, own.BarsMore = nil, len(barred) > 0
+	}
+	if !fits() {
+		return nil
+	}
+	return own
 }
 
 func (s *State) report(version string) protocol.Sync {

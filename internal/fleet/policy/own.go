@@ -25,6 +25,8 @@ type Own struct {
 	Outbound []Rule `json:"outbound,omitempty"`
 	// Barred has the entries of the host's own blocklist whose renewals it refuses too.
 	Barred Holders `json:"barred,omitempty"`
+	// BarsMore says that Barred is empty for lack of room.
+	BarsMore bool `json:"bars_more,omitempty"`
 	// LastCredentials is config.File.LastCredentials.
 	LastCredentials string `json:"last_credentials,omitempty"`
 }
