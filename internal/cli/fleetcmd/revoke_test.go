@@ -217,3 +217,21 @@ func TestAHostThatMissedALighthousesPromotionStillAdmitsIt(t *testing.T) {
 		t.Errorf("with the groups %q it is admitted: %t, and with its first: %t", c.Groups(), web.admits(c), web.admits(demoted))
 	}
 }
+
+func TestACertificateStaysOnTheBlocklistWhenItsGroupIsGivenBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	gpu := r.add("gpu", "--groups", "admin,render")
+	first := gpu.cert()
+	r.sign("--name", "gpu", "--networks", first.Networks()[0].String(), "--groups", "render",
+		"--in-pub", write(t, gpu.file("old.crt"), pki.EncodeCerts(first)), "--out-crt", gpu.file("new.crt"))
+	if !r.policy().Blocks(first) {
+		t.Fatal("the first certificate was never blocked")
+	}
+	r.run("groups", "gpu", "admin,render")
+	if !r.policy().Blocks(first) {
+		t.Error("a host that has only gossip would refuse this policy")
+	}
+	other := r.add("other")
+	gpu.start().await("admitted with both groups", func() bool { return len(gpu.cert().Groups()) == 2 && other.admits(gpu.cert()) })
+}

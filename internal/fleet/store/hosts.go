@@ -114,7 +114,7 @@ func (tx *Tx) PutHost(h *Host) error {
 		for _, addr := range c.Addrs {
 			exec(`INSERT INTO addresses VALUES ($1, $2) ON CONFLICT DO NOTHING`, addressKey(addr), h.ID)
 		}
-		if h.blocks(c) && !h.awaitsJudgement(c) {
+		if h.Revoked || c.Blocked || c.Withheld { // hosts take an entry that leaves early for a lost revocation
 			exec(`INSERT INTO blocked VALUES ($1, $2, $3)`, c.Fingerprint, c.Lapses().Unix(), h.ID)
 		}
 	}
