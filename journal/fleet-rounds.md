@@ -13,8 +13,8 @@ Both are kept in the database, so they go back with it, every authority and comm
 | An authority that has | Does |
 |---|---|
 | No ledger | Signs nothing, but for a revocation in a database that is not known to be old |
-| One, and knows that its database was old | Publishes, and tells no host with an empty reply that its policy is the newest |
-| One, and no such sign | Publishes and answers as usual, and confirms revocations |
+| One, and knows that its database was old, or [lacks another that can confirm](bugs/stale-ledger-vouches-for-a-snapshot.md) | Publishes, and tells no host with an empty reply that its policy is the newest |
+| Each that can confirm, and no such sign | Publishes and answers as usual, and confirms revocations |
 | All | Grants |
 
 The set of lighthouses changes too. An old database knows only the earlier ones, so a new one counts once an earlier ledger has stored its beginning.

@@ -167,21 +167,24 @@ func (f *fleet) keysToSign() (*keyring.Keyring, error) {
 	return keys, err
 }
 
-// publish waits until the changes up to head are in a policy and in a ledger, and says how far
+// publish waits until the changes up to head are in a policy and at a lighthouse, and says how far
 // that policy has spread. A host that has been given a new certificate counts once it has that too.
 func (f *fleet) publish(head int64, reissued ...*store.Host) error {
 	serial, err := f.AwaitPublished(f.ctx, head)
 	if err != nil {
 		return fmt.Errorf("no host has the change yet, so run this again later: %w", err)
 	}
-	unconfirmed := notYetSafe(f.Confirm(f.ctx, head))
+	unconfirmed := f.Confirm(f.ctx, head)
+	if unconfirmed == nil {
+		unconfirmed = f.ConfirmPolicy(f.ctx, serial)
+	}
 	tally, err := f.AwaitSerial(f.ctx, serial, hostsTime, reissued...)
 	if err != nil {
 		return err
 	}
 	f.say("Policy %d is in force on %d of %s.", serial, tally.Confirmed, units.Count(tally.Confirmed+tally.Left(), "host"))
 	f.nameTheRest(tally, maxNamed)
-	return unconfirmed
+	return notYetSafe(unconfirmed)
 }
 
 func notYetSafe(err error) error {

@@ -137,9 +137,7 @@ func TestALedgerBesideTheDatabaseConfirmsNoHostsPolicy(t *testing.T) {
 	south.stop()
 	r.stop()
 	r.serve()
-	north.await("enough to publish", func() bool {
-		return slices.ContainsFunc(query(r, (*store.Tx).Authorities), func(a *store.Authority) bool { return a.Phase == store.CatchingUp && a.Published > 0 })
-	})
+	north.await("enough to publish", r.publishesMeanwhile)
 	_, err := starting.Sync(t.Context(), report)
 	wantError(t, err, "let south reach the authority")
 }
@@ -196,4 +194,43 @@ func TestADemotedHostNeedsNoLedgerToGetItsCertificate(t *testing.T) {
 	}), f.Store.Close()))
 	pc.launch()
 	pc.await("given its certificate", func() bool { return len(pc.cert().Groups()) == 1 })
+}
+
+func TestARevocationIsNotSafeInALedgerAlone(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, obstacle := r.lighthouse(), "state/.fleet.tmp"
+	r.add("lost")
+	eventually(t, func() error { return os.MkdirAll(north.file(obstacle+"/in-the-way"), 0o700) })
+	r.refuses("until a lighthouse has stored policy .* north", "revoke", "lost")
+	check(t, os.RemoveAll(north.file(obstacle)))
+	r.run("policy", r.rules("relays:", "relays: []"))
+}
+
+// The silent one may have confirmed a change that both the snapshot and the other lack.
+func TestOneLedgerOfTwoConfirmsNoHostsPolicy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, south := r.twoLighthouses()
+	earlier, itsReport := r.joinByHand("earlier")
+	r.run("revoke", "earlier")
+	starting, report := r.joinByHand("starting")
+	r.add("lost")
+	r.awaitEveryLedger()
+	snapshot := r.snapshot()
+	north.stop()
+	r.run("revoke", "lost")
+	south.stop()
+	r.restore(snapshot).serve()
+	north.launch()
+	north.await("enough to publish", r.publishesMeanwhile)
+	_, err := starting.Sync(t.Context(), report)
+	wantError(t, err, "let south reach the authority")
+	_, err = earlier.Sync(t.Context(), itsReport)
+	wantError(t, err, "has been revoked")
+}
+
+// publishesMeanwhile reports whether an authority publishes in a round that is not over.
+func (r *rig) publishesMeanwhile() bool {
+	return slices.ContainsFunc(query(r, (*store.Tx).Authorities), func(a *store.Authority) bool { return a.Phase == store.CatchingUp && a.Published > 0 })
 }

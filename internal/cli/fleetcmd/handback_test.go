@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,14 +51,16 @@ func TestALighthouseThatHasLostAGroupSinceTheBackupIsWaitedFor(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, "--groups", "admin").serve()
 	north, south := r.twoLighthouses()
-	early, backup := r.token(), r.backUp()
+	early, backup, admin := r.token(), r.backUp(), north.cert()
 	south.stop()
 	r.add("shows-the-policy").start()
 	r.run("groups", "north", "")
 	noneLost := changeAfterBackup(t, r, func() {})
 	north.stop()
 	r.restore(backup).serve()
-	south.start().await("told of the block", func() bool { return r.row("north").Revoked })
+	south.start().await("told of the block", func() bool {
+		return slices.Contains(query(r, func(tx *store.Tx) ([]string, error) { return tx.Blocklist(time.Now()) }), pki.Fingerprint(admin))
+	})
 	r.signsNothing(early)
 	north.launch()
 	noneLost()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
-	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
 )
 
@@ -124,11 +123,7 @@ func TestAnOldDatabaseBlocksNoHostForAGroup(t *testing.T) {
 	promoted := pc.cert()
 	r.restore(backup).serve()
 	north.launch()
-	pc.await("heard by an authority that publishes", func() bool {
-		return r.row("pc").Online && slices.ContainsFunc(query(r, (*store.Tx).Authorities), func(a *store.Authority) bool {
-			return a.Phase == store.CatchingUp && a.Published > 0
-		})
-	})
+	pc.await("heard by an authority that publishes", func() bool { return r.row("pc").Online && r.publishesMeanwhile() })
 	south.launch()
 	if r.run("groups", "south", ""); !north.admits(promoted) {
 		t.Error("its certificate has been blocked")
@@ -154,4 +149,28 @@ func TestARestoreForgetsNoEphemeralHostThatLapsedInTheOutage(t *testing.T) {
 	}
 	_, err := thief.Sync(t.Context(), held)
 	wantError(t, err, "has been revoked")
+}
+
+func TestAChangeOfGroupsThatOnlyAPolicyTellsOfRevokesNoHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north := r.lighthouse()
+	r.add("server").start()
+	off, regained := r.add("off", "--groups", "render,admin"), r.add("regained", "--groups", "render").start()
+	r.run("groups", "off", "render,admin")
+	backup, blocked := r.backUp(), []cert.Certificate{off.cert(), regained.cert()}
+	r.run("groups", "off", "render")
+	r.run("groups", "regained", "")
+	r.run("groups", "regained", "render")
+	r.restoreWithoutLedger(backup, north)
+	r.awaitSigning()
+	off.launch()
+	for i, h := range []*host{off, regained} {
+		h.await("back", func() bool {
+			return slices.Equal(h.cert().Groups(), []string{"render"}) && h.admits(h.cert()) && r.row(h.cert().Name()).Online
+		})
+		if p := r.policy(); !p.Blocks(blocked[i]) || p.Blocks(h.cert()) {
+			t.Errorf("for %s the blocklist is %q", h.cert().Name(), p.Blocklist)
+		}
+	}
 }

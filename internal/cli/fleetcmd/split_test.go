@@ -2,13 +2,20 @@ package fleetcmd
 
 import (
 	"context"
+	"crypto/ed25519"
+	"net/netip"
+	"slices"
 	"testing"
+	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/fleet/agent"
+	"laneway/internal/fleet/gossip"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
+	"laneway/internal/statedir"
 )
 
 // onCopy starts another authority on a copy of the database.
@@ -136,4 +143,78 @@ func TestATokenIsNotCalledWithdrawnWhileAnotherDatabaseMayGrant(t *testing.T) {
 	north.stop()
 	r.stop()
 	r.serve().refuses("not yet safe.*let north reach", "token", "withdraw", token)
+}
+
+// Their hosts carry each policy across, so each would sign the next.
+func TestAnAuthorityKeepsAnothersPolicyThatSaysTheSame(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	pc, _ := r.joinByHand("pc")
+	theirs, err := policy.Sign(r.policy().Policy, 7, r.fleetKey())
+	check(t, err)
+	if check(t, pc.Restore(t.Context(), protocol.Restore{Policy: theirs.Bytes})); r.policy().Header != theirs.Header {
+		t.Errorf("it has signed policy %d", r.policy().Serial)
+	}
+}
+
+// gossipFrom has a host hear of a policy from a peer, as its daemon would.
+func (h *host) gossipFrom(p *policy.Signed) {
+	peer, addr := gossip.New(p, gossip.Confirmed, nil, time.Now()), netip.MustParseAddr("10.42.9.9")
+	var a *agent.Agent
+	tell := func(out gossip.Output) {
+		for _, m := range out.Send {
+			a.Hear(addr, m.Body)
+		}
+	}
+	a = agent.New(agent.Options{Gate: new(agent.Gate), Dir: statedir.Dir(h.file("state")), Log: h.rig.log, Daemon: gossiping{h, func(m gossip.Message) {
+		tell(peer.Handle(m, time.Now()))
+	}}})
+	tell(peer.Met(addr))
+	h.stop = background(h.rig.t, a.Run)
+}
+
+type gossiping struct {
+	*host
+	send func(gossip.Message)
+}
+
+func (g gossiping) Send(_ context.Context, messages []gossip.Message) {
+	for _, m := range messages {
+		g.send(m)
+	}
+}
+
+func TestALighthouseBringsItsAuthorityWhatAnotherCopyHasRevoked(t *testing.T) {
+	t.Parallel()
+	for name, theirs := range map[string][]string{"the same serial": {"y"}, "a higher one": {"y", "z"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t).serve()
+			north, x, y := r.lighthouse(), r.add("x"), r.add("y")
+			r.add("z")
+			p := r.policy()
+			rival := p.Policy
+			for _, name := range theirs {
+				rival.Blocklist = append(rival.Blocklist, query(r, func(tx *store.Tx) ([]*store.Host, error) { return tx.HostsNamed(name) })[0].Current.Fingerprint)
+			}
+			slices.Sort(rival.Blocklist)
+			signed, err := policy.Sign(rival, p.Serial+uint64(len(theirs)), r.fleetKey())
+			check(t, err)
+			r.run("revoke", "x")
+			north.stop()
+			north.gossipFrom(signed)
+			north.await("given both revocations", func() bool {
+				p := north.current.Load().state.Policy
+				return p.Blocks(x.cert()) && p.Blocks(y.cert())
+			})
+		})
+	}
+}
+
+func (r *rig) fleetKey() ed25519.PrivateKey {
+	f, err := locate(r.command())
+	check(r.t, err)
+	keys, _, err := f.keys()
+	check(r.t, err)
+	return keys.Signing
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -129,6 +130,19 @@ func (a Admin) Confirm(ctx context.Context, head int64) error {
 			}
 		}
 		return err
+	})
+}
+
+// ConfirmPolicy returns once a lighthouse would have a policy after a restart. Without the authority, the fleet starts from the newest
+// that they have. A ledger does not show that: it is sealed, and may take rows on a disk that has no room for another file.
+func (a Admin) ConfirmPolicy(ctx context.Context, serial uint64) error {
+	return a.await(ctx, authorityTime, func(tx *store.Tx) error {
+		lacking, err := tx.KeepersWithout(serial)
+		if err != nil || len(lacking) == 0 {
+			return err
+		}
+		return Delay(fmt.Sprintf("a power cut would undo the change until a lighthouse has stored policy %d: see what 'laneway fleet status' says of %s",
+			serial, strings.Join(lacking, " and ")))
 	})
 }
 

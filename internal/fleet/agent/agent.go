@@ -74,6 +74,9 @@ type Agent struct {
 	// shutOut says that the authority refused this host when it last judged it.
 	shutOut atomic.Bool
 
+	// stray is the last policy from a peer that has not come into force, as one from another copy of the authority's database does not.
+	stray atomic.Pointer[policy.Signed]
+
 	// inForce is the policy for Direct, which may outlast the daemon's membership. shown has the latest directions that it was given.
 	inForce   atomic.Pointer[policy.Signed]
 	shown     atomic.Pointer[policy.Directions]

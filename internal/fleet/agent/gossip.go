@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -78,8 +79,11 @@ func (a *Agent) gossip(ctx context.Context) {
 		if out.Unreadable != nil {
 			a.note(&a.status.Refused, out.Unreadable, "What the fleet has sent is refused")
 		}
-		if out.Fetched != nil {
-			_, _ = a.take(ctx, &protocol.Update{Policy: out.Fetched.Bytes}, nil) // updateNode reads the outcome
+		if p := cmp.Or(out.Fetched, out.Rival); p != nil {
+			_, _ = a.take(ctx, &protocol.Update{Policy: p.Bytes}, nil) // updateNode reads the outcome
+			if state, _, _ := a.Daemon.InForce(); state.Policy.Header != p.Header && state.Policy.Serial <= p.Serial {
+				a.stray.Store(p)
+			}
 		}
 	}
 }

@@ -34,7 +34,9 @@ type session struct {
 	witness witness
 	// confirmed says that the authority has had nothing to add. One that may have lost a revocation sends news too, but never says that.
 	confirmed bool
-	lookedUp  []string // the host's own blocklist, as the authority last heard it
+	// handedOn is the last stray policy that the authority has been given.
+	handedOn policy.Header
+	lookedUp []string // the host's own blocklist, as the authority last heard it
 
 	problems     []protocol.Problem
 	problemsAt   time.Time
@@ -75,7 +77,9 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	s.noteAnswer(err)
+	if s.noteAnswer(err); !isUnreachable(err) {
+		s.handOnStray(ctx)
+	}
 	if err != nil || update.WantLedger || update.WantPolicy {
 		return err
 	}
@@ -98,6 +102,16 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 		s.listProblems(ctx)
 	}
 	return nil
+}
+
+// handOnStray has the authority sign a policy with what both say. It is left to the lighthouses, as every host hears of the same.
+func (s *session) handOnStray(ctx context.Context) {
+	state, _, _ := s.Daemon.InForce()
+	if p := s.stray.Load(); p != nil && p.Header != s.handedOn && state.isLighthouse() {
+		if err := s.client.Restore(ctx, protocol.Restore{Policy: p.Bytes}); err == nil || protocol.IsFinal(err) {
+			s.handedOn = p.Header
+		}
+	}
 }
 
 func (a *Agent) noteAnswer(err error) {

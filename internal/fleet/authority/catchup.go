@@ -24,10 +24,10 @@ type stage int
 const (
 	// waiting authorities sign nothing.
 	waiting stage = iota
-	// suspecting ones have cause to think it old. They publish, for the sake of revocations and of
+	// suspecting ones cannot rule out that it is old. They publish, for the sake of revocations and of
 	// lighthouses that lack their address, but tell no host that its policy is the newest.
 	suspecting
-	// vouched ones have one ledger's word that it has lost nothing.
+	// vouched ones have the word of each ledger that can confirm a change that it has lost nothing.
 	vouched
 	// granting ones have every ledger's.
 	granting
@@ -126,7 +126,7 @@ func (a *authority) meanwhile(tx *store.Tx, round store.Round, answers store.Ans
 	case last.round != round.ID || !answers.Vouched && !urgent:
 		a.publishFrom = time.Now().Add(secondOpinion)
 	case time.Now().Before(a.publishFrom):
-	case answers.Vouched && !answers.OnlyBeside && !restored && !a.callsRoll(answers):
+	case answers.Vouched && !answers.Unheard && !restored && !a.callsRoll(answers):
 		s.stage = vouched
 	default:
 		s.stage = suspecting

@@ -99,7 +99,7 @@ func (a *authority) syncInRound(ctx context.Context, r *syncRequest) (*protocol.
 	if lacks.WantLedger || lacks.WantPolicy {
 		return &lacks, nil
 	}
-	if err := a.recognise(ctx, r); protocol.IsForbidden(err) && s.stage < vouched {
+	if err := a.recognise(ctx, r); protocol.IsForbidden(err) && s.stage < vouched && (r.host == nil || !r.host.Revoked) { // which no ledger undoes
 		return nil, s.refusal()
 	} else if err != nil {
 		return nil, err

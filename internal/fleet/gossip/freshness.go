@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"laneway/internal/fleet/policy"
 )
 
 const (
@@ -44,7 +46,7 @@ type Role struct {
 
 // answer is what a lighthouse last announced.
 type answer struct {
-	serial uint64
+	header policy.Header
 	claim  claim
 	since  time.Time // when it first made that claim
 }
@@ -101,7 +103,7 @@ func (n *Node) remembers(lighthouse netip.Addr) bool {
 // compared reports whether a lighthouse is known to have no policy that this host still seeks.
 func (n *Node) compared(lighthouse netip.Addr) bool {
 	if a, ok := n.answers[lighthouse]; ok {
-		return a.serial <= n.settled()
+		return !n.seeks(a.header)
 	}
 	return n.pings[lighthouse].count >= outsiderPings
 }
@@ -114,7 +116,7 @@ func (n *Node) noteAnswer(lighthouse netip.Addr, a announce, now time.Time) {
 			n.nextAsk = earlier(n.nextAsk, now.Add(secondOpinion))
 		}
 	}
-	n.answers[lighthouse] = answer{a.Header.Serial, a.Claim, last.since}
+	n.answers[lighthouse] = answer{a.Header, a.Claim, last.since}
 	n.updateFreshness(now)
 }
 

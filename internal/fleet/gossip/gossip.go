@@ -40,6 +40,8 @@ type Output struct {
 	Send []Message
 	// Fetched is a newer policy. The caller answers with Adopt or Refuse.
 	Fetched *policy.Signed
+	// Rival is another policy with the same serial, which only two copies of the authority's database can have signed.
+	Rival *policy.Signed
 	// Unreadable says why a newer policy with a good signature cannot be used.
 	Unreadable error
 }
@@ -60,6 +62,8 @@ type Node struct {
 	fetchDue  time.Time // MaxHold after the host first lacked one that it had heard of, or zero
 	overdue   bool      // fetchDue has passed
 	refused   uint64    // the highest serial that has proved unusable
+	// rivals has the other policies with the serial of current that have been fetched.
+	rivals []policy.Header
 
 	fetches []*fetch
 	spread  spread
@@ -83,9 +87,14 @@ func (n *Node) Serial() uint64 { return n.current.Serial }
 // settled is the highest serial that the host no longer seeks.
 func (n *Node) settled() uint64 { return max(n.current.Serial, n.refused) }
 
+// seeks reports whether a policy may have a revocation that the host lacks.
+func (n *Node) seeks(h policy.Header) bool {
+	return h.Serial > n.settled() || h.Serial == n.current.Serial && h.Serial > n.refused && h != n.current.Header && !slices.Contains(n.rivals, h)
+}
+
 // Adopt notes that a newer policy is in force, of which peers are to be told.
 func (n *Node) Adopt(p *policy.Signed, now time.Time) {
-	n.current = p
+	n.current, n.rivals = p, nil
 	n.spread.restart(now)
 	n.settle(p.Serial)
 }
@@ -144,10 +153,13 @@ func (n *Node) compare(peer netip.Addr, a announce, now time.Time) (send []Messa
 	if h.Key != n.current.Key {
 		return nil
 	}
-	if h.Serial > n.settled() {
+	if n.seeks(h) {
 		if h.Size > policy.MaxSize || !h.SignedBy(n.current.Key) {
 			return nil
 		}
+		send = n.startFetch(peer, h, lighthouse, now)
+	}
+	if h.Serial > n.settled() {
 		if h.Serial > n.heard {
 			n.heard, n.heardHold = h.Serial, now.Add(max(MaxHold, n.heardHold.Sub(now)))
 		}
@@ -157,7 +169,6 @@ func (n *Node) compare(peer netip.Addr, a announce, now time.Time) (send []Messa
 		if lighthouse {
 			n.heardHold = now.Add(lighthouseHold)
 		}
-		send = n.startFetch(peer, h, lighthouse, now)
 	}
 	n.spread.known[peer] = progress{serial: h.Serial}
 	if lighthouse {
@@ -207,7 +218,13 @@ func (n *Node) receive(peer netip.Addr, b block, data []byte, now time.Time) Out
 	}
 	n.fetches = slices.Delete(n.fetches, i, i+1)
 	p, err := policy.Open(f.bytes, n.current.Key)
-	if err != nil && !errors.Is(err, policy.ErrForged) {
+	switch {
+	case errors.Is(err, policy.ErrForged), !n.seeks(f.header): // another peer may have been quicker
+		return Output{}
+	case f.header.Serial == n.current.Serial:
+		n.rivals = append(n.rivals, f.header)
+		return Output{Rival: p, Unreadable: err}
+	case err != nil:
 		n.Refuse(f.header.Serial)
 		return Output{Unreadable: err}
 	}

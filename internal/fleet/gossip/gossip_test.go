@@ -27,6 +27,7 @@ type network struct {
 	alter      func(from int, body []byte)
 	sent       int
 	unreadable int
+	rivals     []int // the nodes that have fetched one
 }
 
 type flight struct {
@@ -63,6 +64,9 @@ func (n *network) apply(i int, out Output) {
 	}
 	if out.Fetched != nil {
 		n.nodes[i].Adopt(out.Fetched, n.now)
+	}
+	if out.Rival != nil {
+		n.rivals = append(n.rivals, i)
 	}
 	if out.Unreadable != nil {
 		n.unreadable++
@@ -225,4 +229,23 @@ func FuzzHandle(f *testing.F) {
 			t.Errorf("got %+v", out)
 		}
 	})
+}
+
+func TestHostsFetchEachOthersPolicyOfOneSerialOnce(t *testing.T) {
+	fleet, n := policytest.New(), newNetwork(1)
+	n.add(fleet.Policy(4, 1), Confirmed, addr(1))
+	n.add(fleet.Policy(4, 5000), Confirmed, addr(0))
+	n.meet(0, 1)
+	if n.run(time.Minute); !slices.Equal(slices.Sorted(slices.Values(n.rivals)), []int{0, 1}) {
+		t.Errorf("the nodes %v have fetched the other's", n.rivals)
+	}
+
+	n.loss, n.rivals = 0.3, nil
+	starting := n.add(fleet.Policy(4, 1), Starting, addr(1))
+	for n.meet(2, 1); starting.Holds(); {
+		n.run(step)
+	}
+	if !slices.Equal(n.rivals, []int{2}) {
+		t.Error("a starting host is confirmed by a lighthouse whose policy it lacks")
+	}
 }

@@ -15,7 +15,11 @@ type Grant struct {
 	Name   string   `json:"name"`
 	Groups []string `json:"groups,omitempty"`
 	At     int64    `json:"at"` // the Unix time of the latest change
+	Nanos  int64    `json:"nanos,omitempty"`
 }
+
+// Time returns At and Nanos.
+func (g Grant) Time() time.Time { return time.Unix(g.At, g.Nanos).UTC() }
 
 // Grants has them by the machine's first address.
 type Grants map[netip.Addr][]Grant
@@ -34,7 +38,7 @@ func (all Grants) Merge(more Grants) {
 		for _, g := range grants {
 			if ours := all.Find(addr, g.Name); ours == nil {
 				all[addr] = append(all[addr], g)
-			} else if g.At > ours.At {
+			} else if g.Time().After(ours.Time()) {
 				*ours = g
 			}
 		}

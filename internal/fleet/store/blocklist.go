@@ -62,7 +62,7 @@ func (tx *Tx) Block(fingerprints []string) error {
 	if err != nil || len(earlier)+len(fingerprints) == 0 {
 		return err
 	}
-	bare := map[string]bool{}
+	bare, staying := map[string]bool{}, lapses{}
 	for _, f := range slices.Concat(earlier, fingerprints) {
 		bare[f] = true
 	}
@@ -71,17 +71,28 @@ func (tx *Tx) Block(fingerprints []string) error {
 		return err
 	}
 	for _, h := range all {
-		before := len(bare)
+		listed := false
 		for i, c := range h.Issued {
-			h.Issued[i].Blocked = c.Blocked || bare[c.Fingerprint]
-			delete(bare, c.Fingerprint)
+			switch {
+			case !bare[c.Fingerprint]:
+				continue
+			case h.awaitsSuccessor(c): // the entry stays bare until then, or it would shut the host out
+				h.Issued[i].Withheld, staying[c.Fingerprint] = true, c.Lapses().Unix()
+			default:
+				h.Issued[i].Blocked = true
+				delete(bare, c.Fingerprint)
+			}
+			listed = true
 		}
-		if len(bare) == before {
+		if !listed {
 			continue
 		}
 		if err := tx.PutHost(h); err != nil {
 			return err
 		}
+	}
+	if err := tx.noteLapses(staying); err != nil {
+		return err
 	}
 	return putSetting(tx, blocklistID, slices.Sorted(maps.Keys(bare)))
 }

@@ -23,7 +23,9 @@ func (tx *Tx) Grants() (policy.Grants, error) {
 			if g.At == 0 {
 				granted = append(granted, h.Machine())
 			}
-			g.Groups, g.At = append(g.Groups, h.Grant.Groups...), max(g.At, h.Grant.Changed.Unix())
+			if g.Groups = append(g.Groups, h.Grant.Groups...); h.Grant.Changed.After(g.Time()) {
+				g.At, g.Nanos = h.Grant.Changed.Unix(), int64(h.Grant.Changed.Nanosecond())
+			}
 		}
 		for _, i := range h.Issued {
 			if !h.blocks(i) {

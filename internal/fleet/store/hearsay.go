@@ -44,10 +44,10 @@ func (told *Hearsay) Expels(c cert.Certificate) bool {
 	return false
 }
 
-// grantFor returns nil if there is none.
+// grantFor returns nil if there is none. It is dated just before the one that it tells of, which may be narrower.
 func (told *Hearsay) grantFor(m Machine) *Grant {
 	if g := told.Grants.Find(m.Addr, m.Name); g != nil {
-		return &Grant{g.Groups, time.Unix(g.At, 0).UTC()}
+		return &Grant{g.Groups, g.Time().Add(-time.Nanosecond)}
 	}
 	return nil
 }

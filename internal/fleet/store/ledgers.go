@@ -164,6 +164,18 @@ func (tx *Tx) AbsentKeepers() (names []string, err error) {
 	return names, err
 }
 
+// KeepersWithout names them all, unless one has a policy with a serial, or a later one, on its disk.
+func (tx *Tx) KeepersWithout(serial uint64) (names []string, err error) {
+	all, err := tx.Keepers()
+	for _, k := range all {
+		if r, err := tx.Report(k.Host); err != nil || r != nil && r.Stored && r.Serial >= serial {
+			return nil, err
+		}
+		names = append(names, k.name())
+	}
+	return names, err
+}
+
 func (tx *Tx) online(host string) (bool, error) {
 	r, err := tx.Report(host)
 	return r != nil && r.Online, err

@@ -12,7 +12,7 @@ func (tx *Tx) Serial() (uint64, error) {
 	return one[uint64](tx, `SELECT coalesce(max(serial), 0) FROM policies`)
 }
 
-// Policy returns the one in force. That is nil if a host has shown one as high, so that another must be signed.
+// Policy returns the one with the highest serial. That is nil if a host has shown another as high, so that another must be signed.
 // It returns last, which may be nil, if that is still the one.
 func (tx *Tx) Policy(key policy.Key, last *policy.Signed) (*policy.Signed, error) {
 	serial, err := tx.Serial()
@@ -55,14 +55,20 @@ func (tx *Tx) MergePolicy(p *policy.Signed, now time.Time) error {
 	if err := tx.PutTrust(trust); err != nil {
 		return err
 	}
-	if err := tx.mergeRevocations(&p.Policy, now); err != nil {
+	if err := tx.mergeHearsay(hearsayOf(&p.Policy)); err != nil { // which tells a change of groups from a revocation
 		return err
 	}
-	if err := tx.mergeHearsay(hearsayOf(&p.Policy)); err != nil {
+	if err := tx.mergeRevocations(&p.Policy, now); err != nil {
 		return err
 	}
 	if err := tx.MergeRules(&p.Rules); err != nil {
 		return err
+	}
+	// If it says all that this database would, it can stay. Two copies would otherwise outbid each other for ever.
+	if serial, err := tx.Serial(); err != nil {
+		return err
+	} else if p.Serial > serial {
+		return tx.PutPolicy(p)
 	}
 	return tx.addPolicy(int64(p.Serial), p.Digest[:], nil)
 }

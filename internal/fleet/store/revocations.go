@@ -93,10 +93,10 @@ func (tx *Tx) mergeRevocations(p *policy.Policy, now time.Time) error {
 	if err := tx.noteLapses(learned); err != nil {
 		return err
 	}
-	if err := tx.Block(live); err != nil {
+	if err := tx.revokeKeys(p); err != nil {
 		return err
 	}
-	return tx.revokeKeys(p)
+	return tx.Block(live)
 }
 
 func (tx *Tx) revokeKeys(p *policy.Policy) error {

@@ -48,6 +48,12 @@ func (h *Host) awaitsJudgement(i Issued) bool {
 	return !h.Revoked && !i.Blocked && !i.Withheld && h.exceeds(i)
 }
 
+// awaitsSuccessor reports whether a certificate is the host's present one only because a change of its groups has given it no other yet,
+// or a restore has lost that. An entry for it on a blocklist is then no revocation.
+func (h *Host) awaitsSuccessor(i Issued) bool {
+	return i.Fingerprint == h.Current.Fingerprint && !h.Revoked && !i.Blocked && (i.Withheld || h.Grant != nil && h.Grant.Changed.After(h.Changed))
+}
+
 // Blocks reports whether a certificate of the host's key is on the blocklist, or would be once it is on record.
 func (h *Host) Blocks(c cert.Certificate) bool {
 	if i := h.Find(c); i != nil {
@@ -166,7 +172,7 @@ func (h *Host) widen(more []string, now time.Time) {
 // Only once a ledger has them can its own be blocked, or it might be left with none.
 func (h *Host) Prepare(certs []cert.Certificate, now time.Time) {
 	if groups := newest(certs).Groups(); slices.ContainsFunc(groups, h.Denies) {
-		h.widen(groups, now.Add(-time.Second)) // a policy counts whole seconds, and the grant that follows must outrank this one
+		h.widen(groups, now)
 	}
 	h.RecordSigned(now, certs...)
 }
@@ -186,7 +192,7 @@ func (h *Host) promotedTo(certs []cert.Certificate) bool {
 		return slices.ContainsFunc(h.Grant.Groups, func(g string) bool { return !slices.Contains(groups, g) })
 	}
 	return err == nil && lacks(h.Current.Groups) && !lacks(newest(certs).Groups()) && !begins(certs).Before(begins(held)) &&
-		pki.CoversButForGroups(newest(held), newest(certs)) && covers(certs, held)
+		pki.CoversButForGroups(newest(held), newest(certs)) && pki.CoversButForGroups(newest(certs), newest(held))
 }
 
 // succeededBy reports whether certs come from a change of groups that a restored database has lost: a policy that

@@ -105,8 +105,10 @@ type Answers struct {
 	Silent, Emptied []string
 	// Vouched says that a whole ledger has been merged, or that none has ever been kept.
 	Vouched bool
-	// Independent says that one such is from another machine than the database's, and OnlyBeside that none is, though one is kept there.
-	Independent, OnlyBeside bool
+	// Independent says that one such is from another machine than the database's.
+	Independent bool
+	// Unheard says that a ledger which could have confirmed a change by itself has not answered, or that no such ledger is whole.
+	Unheard bool
 }
 
 // Complete reports whether the round can end.
@@ -139,7 +141,10 @@ func (tx *Tx) Answers(r Round) (a Answers, err error) {
 	whole := func(k Keeper) bool { return k.Vouches(r) }
 	a.Independent = slices.ContainsFunc(lighthouses, func(k Keeper) bool { return whole(k) && !k.BesideDatabase })
 	a.Vouched = slices.ContainsFunc(lighthouses, whole) || !restored && !slices.ContainsFunc(lighthouses, Keeper.keeps)
-	a.OnlyBeside = !a.Independent && slices.ContainsFunc(lighthouses, func(k Keeper) bool { return k.keeps() && !k.BesideDatabase })
+	keepers := slices.DeleteFunc(slices.Clone(lighthouses), func(k Keeper) bool { return !k.keeps() })
+	a.Unheard = slices.ContainsFunc(keepers, func(k Keeper) bool {
+		return keepers.counts(k) && k.Round != r.ID || !k.BesideDatabase && !a.Independent
+	})
 	for _, k := range lighthouses {
 		switch {
 		case k.Round != r.ID:

@@ -1,0 +1,13 @@
+# A lighthouse with a full disk confirmed a revocation that it then forgot
+
+**Found by** a tester, a model, at e63b8897. Script: `t-ops-full-lighthouse-confirms-a-revocation-it-forgets`.
+
+**How it showed.** `revoke` exited 0. After a power cut that the authority did not return from, the only lighthouse confirmed its old policy, and it and a host that had been off admitted the revoked host.
+
+**Cause.** A change counted once a ledger had it. SQLite reuses its log, so the ledger took rows while the policy's file could not be replaced. The ledger is sealed, and a fleet with no authority starts from the policies.
+
+**Fix.** A command that publishes also waits until a lighthouse reports that policy as stored, and exits 1 otherwise.
+
+**Considered.** A lighthouse could take no rows while its policy is not on disk. But rows can come before the policy that follows from them is signed, and 0.2.0's lighthouses would not do so.
+
+**Test.** `TestARevocationIsNotSafeInALedgerAlone`.
