@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,8 @@ import (
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
+	"laneway/internal/mesh"
+	"laneway/internal/statedir"
 )
 
 var relayedUDP = traffic.UDPOptions{Flows: 1, Rate: 100, Sizes: []int{200}}
@@ -255,7 +259,23 @@ func TestRelayedNebulaThatOnlySendsResumesAfterItsPeerCrashes(t *testing.T) {
 
 func TestNebulaBehindANebulaRelayResumesAfterItsPeerCrashes(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "relayed-nebula-is-stranded", crashBehindRelay(t, binaries.Latest, binaries.Latest, ours))
+	check(t, crashBehindRelay(t, binaries.Latest, binaries.Latest, ours, awaitRecordOfRelayedTunnel))
+}
+
+// The record is written in the background.
+func awaitRecordOfRelayedTunnel(n node) error {
+	const hopAndRelayedTunnel = 16 + 3*48
+	eventually(n.t, patience, func() error {
+		files, _ := filepath.Glob(n.File("*/tunnels"))
+		for _, file := range files {
+			record, _ := statedir.Dir(filepath.Dir(file)).Read(statedir.File{Name: "tunnels", Version: mesh.SealedClosesVersion})
+			if len(record) >= hopAndRelayedTunnel {
+				return nil
+			}
+		}
+		return errors.New("the relayed tunnel is not on record")
+	})
+	return nil
 }
 
 // A caller of two addresses has two entries at the relay, which both lead to the far host's one.
@@ -441,11 +461,7 @@ func TestOldestNebulaKeepsItsWaysWhenOurRelayCallsItAgain(t *testing.T) {
 			check(t, b.shell(`nft 'table ip calls { chain in { type filter hook input priority 0; iifname eth0 meta l4proto udp @th,64,8 != 0x10 drop; }; }'`))
 			awaitNewTunnel(relay, b, old)
 			check(t, b.shell("nft delete table ip calls"))
-			if symptom := lateAnswer(b, a); renewed {
-				check(t, symptom)
-			} else {
-				knownbug.Sometimes(t, "relayed-nebula-is-stranded", symptom)
-			}
+			check(t, lateAnswer(b, a))
 			running.finish()
 		})
 	}
@@ -453,15 +469,26 @@ func TestOldestNebulaKeepsItsWaysWhenOurRelayCallsItAgain(t *testing.T) {
 
 // Nebula keeps the tunnel, though it has no way left to send on it.
 func TestIdleNebulaResumesAfterItsRelayRestarts(t *testing.T) {
+	forVersions(t, []string{"1.6.1", "1.9.5", binaries.Latest}, func(t *testing.T, version string) {
+		check(t, restartRelayOfIdlePair(t, version, func(relay node) { check(t, relay.Stop()) }))
+	})
+}
+
+// The index of the pair's tunnel is lost with the relay.
+func TestIdleNebulaResumesAfterItsRelayCrashes(t *testing.T) {
 	t.Parallel()
-	_, relay, ends := relayedSite(t, lab.Options{}, ours, binaries.Latest, binaries.Latest)
+	knownbug.Sometimes(t, "relayed-nebula-is-stranded", restartRelayOfIdlePair(t, binaries.Latest, func(relay node) { relay.Kill() }))
+}
+
+func restartRelayOfIdlePair(t *testing.T, version string, end func(relay node)) error {
+	_, relay, ends := relayedSite(t, lab.Options{}, ours, version, version)
 	a, b := ends[0], ends[1]
 	a.reach(b, patience)
-	check(t, relay.Stop())
+	end(relay)
 	check(t, relay.Start())
 	a.reach(relay, patience)
 	b.reach(relay, patience)
-	knownbug.Sometimes(t, "relayed-nebula-is-stranded", lateAnswer(a, b))
+	return lateAnswer(a, b)
 }
 
 // The same, when it is Nebula that gives up its hop. Its timers are short, so that the outage can be.
@@ -481,7 +508,7 @@ func TestIdleNebulaResumesAfterItGaveUpOurRelay(t *testing.T) {
 	}
 	check(t, b.shell("nft delete table ip deaf"))
 	b.reach(relay, patience)
-	knownbug.Sometimes(t, "relayed-nebula-is-stranded", lateAnswer(b, a))
+	check(t, lateAnswer(b, a))
 }
 
 // By then our relay is calling the peer, and takes the hop that it begins itself for a renewal.
@@ -496,5 +523,5 @@ func TestNebulaBehindOurRelayResumesAfterItsPeerComesBackRenewedAndLate(t *testi
 		t.Fatal("b is not down")
 	}
 	check(t, b.Start())
-	knownbug.Sometimes(t, "relayed-nebula-is-stranded", lateAnswer(a, b))
+	check(t, lateAnswer(a, b))
 }

@@ -27,6 +27,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Order{}, "Streams", "Channels", "HeldFrames", "Strayed"),
 	cmpopts.IgnoreFields(Setup{}, "Blocklists", "Paths", "Fleet", "History", "ConnTable"),
 	cmpopts.IgnoreFields(Call{}, "CallBack", "Control", "Data"),
+	cmpopts.IgnoreFields(Relay{}, "Inner"),
 	cmpopts.IgnoreFields(Agreement{}, "FrameMTU"),
 	cmpopts.IgnoreFields(Path{}, "Whole", "Channel"),
 }

@@ -367,11 +367,22 @@ type Relay struct {
 	NewForm bool
 	// Newest is the highest counter of the frames that have been passed on.
 	Newest uint64
+	Inner  Inner
 	// Awaited says that a Nebula relay has yet to grant the entry, whatever RemoteIndex is.
 	Awaited bool
 	// Holding says that the entry's datagrams are kept back. Held has them, or those that have yet to leave after a hold.
 	Holding bool
 	Held    [][]byte
+}
+
+// Inner is what a relay has seen of one direction of a pair's own tunnel.
+type Inner struct {
+	// Index is 0 if it has seen nothing.
+	Index uint32
+	// Called says that the sender began the tunnel.
+	Called bool
+	// DataAge is negative if no data has passed.
+	DataAge time.Duration
 }
 
 // Session is a tunnel's keys, and how far each has been used.

@@ -87,4 +87,5 @@ func (r *lifecycle) closeMayStrand(t *hostmap.Tunnel, now mono.Time) bool {
 func (r *lifecycle) stopSending(t *hostmap.Tunnel, now mono.Time) {
 	r.Out.Close(t, now)
 	t.MarkClosed(now)
+	r.relays.Closing(t, now)
 }

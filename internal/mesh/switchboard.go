@@ -20,6 +20,10 @@ func (s *switchboard) Dial(addr netip.Addr, now mono.Time) {
 	s.dialer.StartForRelay(addr, now)
 }
 
+func (s *switchboard) DialRelayed(addr netip.Addr, now mono.Time) {
+	s.dialer.StartRelayed(addr, now)
+}
+
 func (s *switchboard) Dialling(index wire.Index) (netip.Addr, bool) {
 	return s.dialer.Dialling(index)
 }

@@ -353,6 +353,9 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 		in.forward(now)
 	}
 	d.rx.lane.tunnel.peer.dropping.end()
+	if !onward.hop.Laneway() || !d.relay.hop.Laneway() {
+		d.relay.inner.note(d.body, now)
+	}
 	in.onward, in.frames = onward, append(in.frames, d.body)
 }
 

@@ -279,6 +279,9 @@ func (in *Inbound) passOn(r *Relay, channel uint8, datagrams [][]byte, now mono.
 		r.hop.dropData(DropLate, len(datagrams), now)
 	default:
 		r.hop.peer.dropping.end()
+		if !onward.hop.Laneway() {
+			r.inner.note(datagrams[len(datagrams)-1], now)
+		}
 		in.forwardOn(onward, channel, datagrams, now)
 	}
 }

@@ -30,6 +30,7 @@ type Relay struct {
 	newest uint64
 	from   Path
 	form   lastForm
+	inner  innerTunnel
 	// commits orders the threads that have opened its frames. ticketed says that the one with that lock has its place.
 	commits  turn.Tickets
 	ticketed bool

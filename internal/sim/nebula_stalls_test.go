@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -181,7 +180,7 @@ func TestPathToNebulaThatDiesWithADeepQueueIsLeft(t *testing.T) {
 	})
 }
 
-// The relay has given both up. Our host takes the pair for idle, and a real Nebula goes on using the tunnel.
+// The relay has given both up. A real Nebula would go on using the tunnel.
 func TestBusyNebulaIsCalledAfterBothWerePaused(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		ours, nebula, hub := s.relayToNebula()
@@ -198,10 +197,6 @@ func TestBusyNebulaIsCalledAfterBothWerePaused(t *testing.T) {
 			s.AddFlow(hub, h, time.Hour, 100)
 		}
 		s.run(45*second + promise)
-		var symptom error
-		if ours.Peer(nebula).Relay != hub.Addr {
-			symptom = errors.New("our host has ended its tunnel, and made no other")
-		}
-		knownbug.Always(s, "paused-pair-behind-our-relay", symptom)
+		s.want(ours.Peer(nebula).Relay == hub.Addr, "our host has ended its tunnel, and made no other")
 	})
 }

@@ -74,6 +74,13 @@ func (d *Dialer) StartForRelay(addr netip.Addr, now mono.Time) {
 	}
 }
 
+// StartRelayed makes sure of a dial to a host that an earlier daemon had on a relay.
+func (d *Dialer) StartRelayed(addr netip.Addr, now mono.Time) {
+	if dl := d.start(addr, ForControl, 0, now); dl != nil {
+		dl.ownRelays = wasRelayed
+	}
+}
+
 // relayFirst reports whether a dial must still keep to the relay that its Nebula is on. Nebula takes the source of any
 // direct copy for our address, though it may be unable to send there, and then never returns to the relay.
 func (d *Dialer) relayFirst(dl *Dial, now mono.Time) bool {

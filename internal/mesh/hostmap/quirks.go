@@ -37,6 +37,8 @@ type Quirks struct {
 	RequestsEntryOnce bool
 	// UsesUnansweredEntry: if a handshake reaches it through a relay that has yet to answer its own request, it sends with index 0 from then on.
 	UsesUnansweredEntry bool
+	// KeepsTunnelWithNoRelay: when its relay tunnel ends it keeps the tunnels that went through it, and drops their data until its timers end them.
+	KeepsTunnelWithNoRelay bool
 	// FramesFollowPrimary: it sends relay frames on its primary tunnel's entry, as soon as it has one.
 	FramesFollowPrimary bool
 	// RelayPausesOnRequest: as a relay, it passes on every request, and forwards nothing to the target until that has answered.
@@ -72,7 +74,8 @@ func (t *Tunnel) Quirks() Quirks {
 		SendsBeforeConfirm: true, AnswersForOtherHosts: wary, DropsDataOnRelayedHandshake: true, AdvertisesHandshakeSource: wary,
 		HidesRestart: true, KeepsOldTunnels: true, RevertsToOldTunnel: wary, LosesRelayOnClose: wary,
 
-		RequestsEntryOnce: true, UsesUnansweredEntry: true, FramesFollowPrimary: true, RelayPausesOnRequest: true, RelayUsesFirstAddress: true,
+		RequestsEntryOnce: true, UsesUnansweredEntry: true, KeepsTunnelWithNoRelay: true, FramesFollowPrimary: true,
+		RelayPausesOnRequest: true, RelayUsesFirstAddress: true,
 
 		DropsTunnelOnRehandshake: old, RelayPanicsOnMigration: old, RelayIgnoresFirstRequest: old && wary, AcceptsLowCounters: old,
 	}

@@ -22,6 +22,8 @@ const (
 	closeMemory = 20 * time.Second
 	// closeRounds is how many rounds are enough if no recv_error comes, as none does through a relay or with listen.send_recv_error off.
 	closeRounds = 4
+	// callAfter is the time that a stranded peer has to call first. If two calls cross, Nebula sends what it has queued behind later packets.
+	callAfter = 1500 * time.Millisecond
 )
 
 // Closer repeats closes to a Nebula, along its primary tunnel's path, until they are known to have arrived.
@@ -65,6 +67,8 @@ type dueCloses struct {
 	closes  []dueClose
 	expires mono.Time
 	timer   *timer.Timer
+	// callAt is when a stranded peer is next called, or 0.
+	callAt mono.Time
 	// rounds counts those that were sent since a test was last answered, and answered those answers.
 	rounds, answered int
 	// probe is an index that the peer lacks. confirms says that it has drawn a recv_error, so nothing else will do for a close.
@@ -78,6 +82,8 @@ type dueClose struct {
 	sealed plane.SealedClose
 	// tunnel is nil if it was an earlier daemon's.
 	tunnel *hostmap.Tunnel
+	// stranded says that it was relayed. No recv_error may then tell the peer that it is lost, so the peer is called.
+	stranded bool
 }
 
 // CloseLost takes the encoded SealedCloses of an earlier daemon. Each is sent once its peer has a primary, unless its tunnel has been handed over.
@@ -85,22 +91,25 @@ func (c *Closer) CloseLost(record []byte, now mono.Time) error {
 	closes, err := decodeCloses(record, c.record.own)
 	known := c.record.all()
 	for _, lost := range closes {
-		if _, due := known[lost.sealed]; !due && !c.lives(lost.sealed, lost.peer) {
-			c.add(lost.peer, dueClose{sealed: lost.sealed}, now)
+		if _, due := known[lost.sealed]; !due && !c.lives(lost.sealed, lost.holder) {
+			c.add(lost.peer, dueClose{sealed: lost.sealed, stranded: lost.relayed}, now)
 		}
 	}
 	return err
 }
 
 // lives reports whether this host has the tunnel that a close would end.
-func (c *Closer) lives(sealed plane.SealedClose, peer netip.Addr) bool {
-	return slices.ContainsFunc(c.Table.WithRemoteIndex(sealed.Index()), func(t *hostmap.Tunnel) bool { return t.Peer.Addr == peer })
+func (c *Closer) lives(sealed plane.SealedClose, at holder) bool {
+	return slices.ContainsFunc(c.Table.WithRemoteIndex(sealed.Index()), func(t *hostmap.Tunnel) bool { return t.Peer.Addr == at.peer })
 }
 
 // ended returns the encoded closes of the tunnels that have.
 func (c *Closer) ended() []byte {
 	closes := c.record.all()
 	maps.DeleteFunc(closes, c.lives)
+	for sealed, at := range closes { // no crash has ended them, so nobody is to be called
+		closes[sealed] = holder{peer: at.peer}
+	}
 	return c.record.encode(closes)
 }
 
@@ -108,7 +117,7 @@ func (c *Closer) ended() []byte {
 func (c *Closer) Ensure(t *hostmap.Tunnel, now mono.Time) {
 	if t.Quirks().RevertsToOldTunnel && !hostmap.StateOf[closeState](t).ensured {
 		hostmap.StateOf[closeState](t).ensured = true
-		c.add(t.Peer.Addr, dueClose{t.SealClose(), t}, now)
+		c.add(t.Peer.Addr, dueClose{sealed: t.SealClose(), tunnel: t, stranded: t.Relayed()}, now)
 	}
 }
 
@@ -125,7 +134,7 @@ func (c *Closer) add(peer netip.Addr, due dueClose, now mono.Time) {
 	}
 	d.closes, d.expires, d.rounds, d.answered = append(d.closes, due), now.Add(closeMemory), 0, 0
 	c.byIndex[due.sealed.Index()] = d
-	c.record.add(due.sealed, peer)
+	c.record.add(due.sealed, holder{peer, due.stranded})
 	d.timer.Set(now)
 }
 
@@ -138,7 +147,7 @@ func (c *Closer) drop(d *dueCloses, i int) {
 // Adopt takes a new primary.
 func (c *Closer) Adopt(t *hostmap.Tunnel, now mono.Time) {
 	if t.Quirks().RevertsToOldTunnel {
-		c.record.add(t.SealClose(), t.Peer.Addr)
+		c.record.add(t.SealClose(), holder{t.Peer.Addr, t.Relayed()})
 	}
 	if d := c.byPeer[t.Peer.Addr]; d != nil {
 		c.round(d, now)
@@ -169,6 +178,14 @@ func (c *Closer) round(d *dueCloses, now mono.Time) {
 	switch {
 	case now >= d.expires || d.answered >= closeRounds || d.rounds >= closeRounds && len(d.requests) == 0:
 		c.settle(d, now)
+	case primary == nil && slices.ContainsFunc(d.closes, func(due dueClose) bool { return due.stranded }):
+		if d.callAt == 0 {
+			d.callAt = now.Add(callAfter)
+		} else if now >= d.callAt {
+			c.mesh.DialRelayed(d.peer, now)
+			d.callAt = now.Add(hostmap.SlowGap)
+		}
+		d.timer.Set(d.callAt)
 	case primary == nil:
 		d.timer.Set(d.expires)
 	case !primary.Quirks().KeepsOldTunnels: // a Laneway has taken the Nebula's place

@@ -1,6 +1,8 @@
 package nebula
 
 import (
+	"net/netip"
+
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
@@ -21,6 +23,8 @@ type Mesh interface {
 	// Verify tests a primary, and replaces it if there is no answer.
 	Verify(t *hostmap.Tunnel, why hostmap.Symptom, now mono.Time)
 	Health(t *hostmap.Tunnel) hostmap.Health
+	// DialRelayed makes sure of a handshake with a host that was last on a relay.
+	DialRelayed(addr netip.Addr, now mono.Time)
 	// HasEntries reports whether a tunnel carries relay frames.
 	HasEntries(t *hostmap.Tunnel) bool
 }

@@ -13,6 +13,7 @@ import (
 )
 
 // SealedClosesVersion is that of the format that Encode returns: this host's overlay address, and then a peer's address and a close for each tunnel.
+// A relayed tunnel is listed twice.
 const SealedClosesVersion = 1
 
 const (
@@ -27,11 +28,17 @@ type SealedCloses struct {
 	changed chan struct{}
 
 	mu    sync.Mutex
-	peers map[plane.SealedClose]netip.Addr
+	peers map[plane.SealedClose]holder
+}
+
+// holder is the Nebula that has a tunnel.
+type holder struct {
+	peer    netip.Addr
+	relayed bool
 }
 
 func newSealedCloses(own netip.Addr) *SealedCloses {
-	return &SealedCloses{own: own, changed: make(chan struct{}, 1), peers: map[plane.SealedClose]netip.Addr{}}
+	return &SealedCloses{own: own, changed: make(chan struct{}, 1), peers: map[plane.SealedClose]holder{}}
 }
 
 // Changed is ready if Encode may return something new.
@@ -41,24 +48,27 @@ func (s *SealedCloses) Changed() <-chan struct{} { return s.changed }
 func (s *SealedCloses) Encode() []byte { return s.encode(s.all()) }
 
 // all returns a copy of the closes, with their peers.
-func (s *SealedCloses) all() map[plane.SealedClose]netip.Addr {
+func (s *SealedCloses) all() map[plane.SealedClose]holder {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return maps.Clone(s.peers)
 }
 
-func (s *SealedCloses) encode(peers map[plane.SealedClose]netip.Addr) []byte {
+func (s *SealedCloses) encode(peers map[plane.SealedClose]holder) []byte {
 	own := s.own.As16()
 	b := append(make([]byte, 0, savedAddrLen+len(peers)*savedCloseLen), own[:]...)
 	for _, sealed := range slices.SortedFunc(maps.Keys(peers), func(a, b plane.SealedClose) int { return bytes.Compare(a[:], b[:]) }) {
-		addr := peers[sealed].As16()
+		addr := peers[sealed].peer.As16()
 		b = append(append(b, addr[:]...), sealed[:]...)
+		if peers[sealed].relayed {
+			b = append(b, b[len(b)-savedCloseLen:]...)
+		}
 	}
 	return b
 }
 
-func (s *SealedCloses) add(sealed plane.SealedClose, peer netip.Addr) {
-	s.change(func() { s.peers[sealed] = peer })
+func (s *SealedCloses) add(sealed plane.SealedClose, at holder) {
+	s.change(func() { s.peers[sealed] = at })
 }
 
 func (s *SealedCloses) remove(sealed plane.SealedClose) {
@@ -76,7 +86,7 @@ func (s *SealedCloses) change(edit func()) {
 }
 
 type savedClose struct {
-	peer   netip.Addr
+	holder
 	sealed plane.SealedClose
 }
 
@@ -92,7 +102,12 @@ func decodeCloses(b []byte, own netip.Addr) (closes []savedClose, err error) {
 		if h, err := wire.ParseHeader(entry[savedAddrLen:]); err != nil || h.Type != wire.TypeClose {
 			return nil, errors.New("the record of tunnels holds something other than a close")
 		}
-		closes = append(closes, savedClose{netip.AddrFrom16([savedAddrLen]byte(entry)).Unmap(), plane.SealedClose(entry[savedAddrLen:])})
+		saved := savedClose{holder{peer: netip.AddrFrom16([savedAddrLen]byte(entry)).Unmap()}, plane.SealedClose(entry[savedAddrLen:])}
+		if last := len(closes) - 1; last >= 0 && closes[last].sealed == saved.sealed {
+			closes[last].relayed = true
+		} else {
+			closes = append(closes, saved)
+		}
 	}
 	return closes, nil
 }

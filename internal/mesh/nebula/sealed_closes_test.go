@@ -19,10 +19,11 @@ func closeFor(index wire.Index) (sealed plane.SealedClose) {
 func TestSealedClosesAreReadOnlyByTheHostThatSavedThem(t *testing.T) {
 	for _, peer := range []netip.Addr{netip.MustParseAddr("10.0.0.2"), netip.MustParseAddr("fd00::2")} {
 		s := newSealedCloses(recordOwner)
-		s.add(closeFor(1), peer)
-		s.add(closeFor(2), peer)
+		s.add(closeFor(1), holder{peer: peer})
+		s.add(closeFor(2), holder{peer: peer})
+		s.add(closeFor(3), holder{peer, true})
 		s.remove(closeFor(1))
-		if got, err := decodeCloses(s.Encode(), recordOwner); err != nil || !slices.Equal(got, []savedClose{{peer, closeFor(2)}}) {
+		if got, err := decodeCloses(s.Encode(), recordOwner); err != nil || !slices.Equal(got, []savedClose{{holder{peer, false}, closeFor(2)}, {holder{peer, true}, closeFor(3)}}) {
 			t.Errorf("read %v, %v", got, err)
 		}
 		if got, err := decodeCloses(s.Encode(), peer); err != nil || got != nil {
@@ -34,9 +35,9 @@ func TestSealedClosesAreReadOnlyByTheHostThatSavedThem(t *testing.T) {
 func FuzzDecodeCloses(f *testing.F) {
 	s := newSealedCloses(recordOwner)
 	f.Add(s.Encode()[1:])
-	s.add(closeFor(1), recordOwner.Next())
+	s.add(closeFor(1), holder{peer: recordOwner.Next()})
 	f.Add(s.Encode())
-	s.add(plane.SealedClose{}, recordOwner.Next())
+	s.add(plane.SealedClose{}, holder{peer: recordOwner.Next()})
 	f.Add(s.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		closes, _ := decodeCloses(b, recordOwner)
@@ -52,7 +53,7 @@ func FuzzDecodeCloses(f *testing.F) {
 func TestSealedClosesAlwaysEncodeAlike(t *testing.T) {
 	s := newSealedCloses(recordOwner)
 	for index := range wire.Index(100) {
-		s.add(closeFor(index), recordOwner.Next())
+		s.add(closeFor(index), holder{peer: recordOwner.Next()})
 	}
 	for first, n := s.Encode(), 0; n < 10; n++ {
 		if !slices.Equal(s.Encode(), first) {

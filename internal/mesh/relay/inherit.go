@@ -17,7 +17,7 @@ func (r *Manager) Save(t *hostmap.Tunnel, saved *handover.Tunnel, now mono.Time)
 		e := entriesOf(t).byTarget[target]
 		s := handover.Relay{
 			Far: target, LocalIndex: uint32(e.local), RemoteIndex: uint32(e.remote),
-			Middle: e.role == Forwarder, NewForm: e.form == wire.NewForm, Newest: e.relay.Newest(),
+			Middle: e.role == Forwarder, NewForm: e.form == wire.NewForm, Newest: e.relay.Newest(), Inner: e.relay.SaveInner(now),
 			Awaited: e.role == Endpoint && e.pausesRelay(),
 		}
 		s.Held, s.Holding = e.relay.Held(now)
@@ -43,6 +43,7 @@ func (r *Manager) Inherit(t *hostmap.Tunnel, saved *handover.Tunnel, now mono.Ti
 		if e == nil {
 			return fmt.Errorf("relay index %d is in use", s.LocalIndex)
 		}
+		e.relay.InheritInner(s.Inner, now)
 		if e.relay.Inherit(s.Newest); s.RemoteIndex != 0 && !s.Awaited {
 			e.establish(opened, t.Created)
 		}

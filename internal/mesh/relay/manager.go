@@ -10,6 +10,7 @@
 //	silence.go    asking again for a target that has fallen silent
 //	restart.go    finding out that the host at a replaced relay tunnel has restarted
 //	recovery.go   entries and tunnels that only one host still has
+//	stranded.go   ending a Nebula's tunnel with the entry that it took
 package relay
 
 import (

@@ -47,7 +47,7 @@ func (r *Manager) Migrate(old *hostmap.Tunnel, now mono.Time) {
 		case e.role == Forwarder && relayTunnel.PeerRestartedSince(e.tunnel.Tunnel): // and so has lost the tunnel that went through it
 			r.remove(e, now)
 			continue
-		case renewed && (r.Self.AsNebula || !r.renewedByNebula(e.tunnel)): // which is left to CheckReplaced
+		case renewed && !r.movesOnProof(e, now):
 			r.replay(e, now)
 		}
 		if next := e.successor(); next != nil {
@@ -209,7 +209,7 @@ func (r *Manager) StillRelays(t *hostmap.Tunnel, now mono.Time) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(entriesOf(t).byTarget)), func(e *Entry) bool {
 		next := e.successor()
 		switch {
-		case next == nil && e.role == Forwarder && r.renewedByNebula(t) && now.Sub(t.Peer.Primary().Created) < proofTime:
+		case next == nil && e.role == Forwarder && r.renewedByNebula(t) && awaitsProof(t.Peer.Primary(), now):
 			return true
 		case next != nil && (!next.usable() || next.state == AwaitingAck) && now.Sub(next.tunnel.Created) < hostmap.FollowTime:
 			return true

@@ -36,10 +36,13 @@ func (r *Manager) SayGoodbye(t *hostmap.Tunnel, now mono.Time) {
 }
 
 // lose ends a tunnel whose entry is gone. Its peer cannot be told, so if it is busy it is dialled by any other path.
-// A Nebula is then sent the close, or it could go back to the lost tunnel.
+// A Nebula is then sent the close, or it could go back to the lost tunnel. After a pause of ours it is not known
+// whether the pair is busy, and a Nebula may be calling already, so the dial is left to that close.
 func (r *Manager) lose(t *hostmap.Tunnel, now mono.Time) {
-	if t.Primary() && t.Flowing(idleTime, now) {
+	if t.Primary() && t.Flowing(idleTime+t.Paused(), now) {
 		r.mesh.EnsureClosed(t, now)
+	}
+	if t.Primary() && t.Flowing(idleTime, now) {
 		r.mesh.Dial(t.Peer.Addr, now) // while the tunnel still shows how the peer was reached
 	}
 	r.mesh.Remove(t, "its relay is gone", now)

@@ -133,6 +133,7 @@ func (r *Manager) add(relayTunnel *hostmap.Tunnel, target netip.Addr, role Role,
 	if role == Forwarder {
 		if earlier := e.predecessor(); earlier != nil {
 			e.onward = earlier.onward
+			relay.SetInner(earlier.relay.Inner())
 		}
 		r.forward(e)
 	} else {
@@ -196,6 +197,7 @@ func (r *Manager) makeRoom(order *list.List, limit int, now mono.Time) bool {
 
 // remove ends an entry, the other half of its pair, and the tunnels that had no other path.
 func (r *Manager) remove(e *Entry, now mono.Time) {
+	r.endInner(e, now)
 	e.repeat.Stop()
 	e.expiry.Stop()
 	e.reopen.Stop()

@@ -1,0 +1,77 @@
+package sim_test
+
+import (
+	"net/netip"
+	"testing"
+
+	"laneway/internal/compat"
+	"laneway/internal/sim"
+	"laneway/internal/wire"
+)
+
+func TestStoppingRelayEndsOnlyATunnelThatItsNebulaWouldKeepInVain(t *testing.T) {
+	type pair struct{ hub, caller, callee *sim.Host }
+	idle := func(scene, pair) {}
+	busy := func(s scene, p pair) {
+		s.AddFlow(p.caller, p.callee, 50*ms, 100)
+		s.AddFlow(p.callee, p.caller, 50*ms, 100)
+	}
+	toCaller := func(s scene, p pair) { s.AddFlow(p.callee, p.caller, 50*ms, 100) }
+	for name, c := range map[string]struct {
+		before                 func(scene, pair)
+		lanewayAnswers         bool
+		callerTold, calleeTold bool
+	}{
+		"idle":                  {before: idle, callerTold: true, calleeTold: true},
+		"after its upgrade":     {before: func(s scene, p pair) { s.upgrade(p.hub) }, callerTold: true, calleeTold: true},
+		"after its renewal":     {before: func(s scene, p pair) { s.renew(p.hub, p.caller) }, callerTold: true, calleeTold: true},
+		"busy":                  {before: busy, callerTold: true},
+		"a stream to a caller":  {before: toCaller},
+		"idle, with a Laneway":  {before: idle, lanewayAnswers: true, callerTold: true},
+		"a Laneway calls again": {before: busy, lanewayAnswers: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				callee, caller, hub := s.relayToNebula()
+				callee.Nebula = !c.lanewayAnswers
+				s.apart(hub, nil)
+				s.introduce(caller, callee)
+				s.run(20 * second)
+				s.want(caller.Peer(callee).Initiator, "the other host has called")
+				c.before(s, pair{hub, caller, callee})
+				s.run(20 * second)
+				type notice struct {
+					to    netip.AddrPort
+					index wire.Index
+				}
+				toCaller, toCallee := notice{caller.Listen(), callee.Peer(caller).LocalIndex}, notice{callee.Listen(), caller.Peer(callee).LocalIndex}
+				sent := map[notice]int{}
+				s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
+					if h.Type == wire.TypeRecvError {
+						sent[notice{d.To, h.Index}]++
+					}
+					return true
+				})
+				hub.Stop()
+				s.run(second)
+				for n, told := range map[notice]bool{toCaller: c.callerTold, toCallee: c.calleeTold} {
+					s.want(told && sent[n] >= compat.RecvErrors || !told && sent[n] == 0, "%d recv_errors named the tunnel to %v", sent[n], n.to)
+				}
+			})
+		})
+	}
+}
+
+func TestCrashedHostCallsItsRelayedNebula(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		ours, nebula, hub := s.relayToNebula()
+		hub.Nebula = true
+		s.apart(hub, nil)
+		s.nothingLost(s.meet(ours, nebula, 50*ms))
+		s.run(20 * second)
+		ours.Kill()
+		ours.Start()
+		s.run(promise)
+		s.want(ours.Peer(nebula).Relay == hub.Addr, "the Nebula was not called")
+	})
+}
