@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"laneway/internal/api"
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
@@ -281,19 +280,16 @@ func TestIdleRelayedPairOutlivesTheRelaysNewTunnels(t *testing.T) {
 	})
 }
 
-// Two Nebulas whose handshakes cross may each drop the other's tunnel 21 s later.
+// Two Nebulas whose handshakes cross would each drop the other's tunnel 21 s later.
 func TestIdleNebulasThatCallBackOutliveTheRelaysNewTunnels(t *testing.T) {
 	forVersions(t, []string{"1.9.5", binaries.Latest}, func(t *testing.T, version string) {
 		a, b := idleWhileTheRelayRenews(t, version, true)
-		var symptom error
-		if took := max(a.reach(b, time.Minute), b.reach(a, time.Minute)); took > failoverLimit {
-			symptom = fmt.Errorf("the first answer took %v", took)
-		}
-		knownbug.Sometimes(t, "relayed-nebulas-that-call-back", symptom)
+		a.reach(b, failoverLimit)
+		b.reach(a, failoverLimit)
 	})
 }
 
-// Both call at once, as they can with punchy.respond. The lower address then hears both tunnels, and at one check changes its primary twice.
+// Both call at once, as they can with punchy.respond. If the calls crossed, the lower address would hear both tunnels, and at one check change its primary twice.
 func TestRelayedNebulasWhoseCallsCrossKeepATunnel(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, lab.Options{})
@@ -307,7 +303,7 @@ func TestRelayedNebulasWhoseCallsCrossKeepATunnel(t *testing.T) {
 	a.reach(b, patience)
 	running.finish()
 	time.Sleep(9 * time.Second) // until the spares have gone
-	knownbug.Sometimes(t, "relayed-nebulas-that-call-back", lateAnswer(a, b))
+	check(t, lateAnswer(a, b))
 }
 
 func idleWhileTheRelayRenews(t *testing.T, version string, callBack bool) (a, b node) {

@@ -349,13 +349,13 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 		in.dropLate(d.rx.lane.tunnel, 1, now)
 		return
 	}
+	if (!onward.hop.Laneway() || !d.relay.hop.Laneway()) && !d.relay.inner.passes(d.body, &onward.inner, now) {
+		return
+	}
 	if onward != in.onward {
 		in.forward(now)
 	}
 	d.rx.lane.tunnel.peer.dropping.end()
-	if !onward.hop.Laneway() || !d.relay.hop.Laneway() {
-		d.relay.inner.note(d.body, now)
-	}
 	in.onward, in.frames = onward, append(in.frames, d.body)
 }
 

@@ -280,7 +280,7 @@ func (in *Inbound) passOn(r *Relay, channel uint8, datagrams [][]byte, now mono.
 	default:
 		r.hop.peer.dropping.end()
 		if !onward.hop.Laneway() {
-			r.inner.note(datagrams[len(datagrams)-1], now)
+			r.inner.passes(datagrams[len(datagrams)-1], &onward.inner, now) // as all from a Laneway do
 		}
 		in.forwardOn(onward, channel, datagrams, now)
 	}

@@ -2,13 +2,18 @@ package plane
 
 import (
 	"sync/atomic"
+	"time"
 
 	"laneway/internal/handover"
 	"laneway/internal/mono"
 	"laneway/internal/wire"
 )
 
-// A relay cannot open what it passes on, but the headers are in clear. They show enough of a Nebula's own tunnel for the relay to name it.
+// A relay cannot open what it passes on, but the headers are in clear. They show enough of a Nebula's own tunnel for the relay to name it,
+// and to keep two calls from crossing.
+
+// callTime is when an unanswered message 1 counts as a new call.
+const callTime = 5 * time.Second
 
 // innerOrigin is what an entry's frames show of how their sender came by its tunnel.
 type innerOrigin uint32
@@ -26,6 +31,10 @@ type innerTunnel struct {
 	index  atomic.Uint32
 	origin atomic.Uint32
 	data   instant
+	// called is when a message 1 was first passed on, or 0 once it has been answered.
+	called instant
+	// yield is what YieldCalls was given.
+	yield atomic.Int64
 }
 
 // Inner is what the frames that came through an entry and were passed on have shown.
@@ -69,15 +78,19 @@ func (r *Relay) InheritInner(saved handover.Inner, now mono.Time) {
 	}
 }
 
-// note takes a datagram that is to be passed on.
-func (i *innerTunnel) note(framed []byte, now mono.Time) {
+// YieldCalls has r drop a message 1 while one in the opposite direction is unanswered, and younger than wait. Its sender will repeat it.
+func (r *Relay) YieldCalls(wait time.Duration) { r.inner.yield.Store(int64(wait)) }
+
+// passes takes a datagram, and reports whether it is to be passed on. back is the opposite direction.
+func (i *innerTunnel) passes(framed []byte, back *innerTunnel, now mono.Time) bool {
 	h, err := wire.ParseHeader(framed)
 	switch {
 	case err != nil:
 	case h.Type == wire.TypeHandshake && h.Counter == 1:
-		i.origin.Store(uint32(originCalling))
+		return i.passesCall(back, now)
 	case h.Type == wire.TypeHandshake:
 		i.origin.Store(uint32(originUnknown))
+		back.called.Store(0)
 	default:
 		if h.Type == wire.TypeData {
 			i.data.touch(now)
@@ -89,4 +102,19 @@ func (i *innerTunnel) note(framed []byte, now mono.Time) {
 			}
 		}
 	}
+	return true
+}
+
+// passesCall notes its own call before it looks for the other, so that two threads cannot both pass theirs.
+func (i *innerTunnel) passesCall(back *innerTunnel, now mono.Time) bool {
+	before := i.called.get()
+	if before == 0 || now.Sub(before) >= callTime {
+		i.called.Store(int64(now))
+	}
+	if other, wait := back.called.get(), time.Duration(i.yield.Load()); wait > 0 && other != 0 && now.Sub(other) < wait {
+		i.called.Store(int64(before))
+		return false
+	}
+	i.origin.Store(uint32(originCalling))
+	return true
 }

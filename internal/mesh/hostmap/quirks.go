@@ -37,6 +37,8 @@ type Quirks struct {
 	RequestsEntryOnce bool
 	// UsesUnansweredEntry: if a handshake reaches it through a relay that has yet to answer its own request, it sends with index 0 from then on.
 	UsesUnansweredEntry bool
+	// SplitsOnCrossedCalls: if its call crosses that of another like it, each may keep only the tunnel that it began.
+	SplitsOnCrossedCalls bool
 	// KeepsTunnelWithNoRelay: when its relay tunnel ends it keeps the tunnels that went through it, and drops their data until its timers end them.
 	KeepsTunnelWithNoRelay bool
 	// FramesFollowPrimary: it sends relay frames on its primary tunnel's entry, as soon as it has one.
@@ -50,6 +52,8 @@ type Quirks struct {
 
 	// DropsTunnelOnRehandshake: it ends its tunnel as it reads a message 1, with our later data still in its socket. That is 1.6.
 	DropsTunnelOnRehandshake bool
+	// PrefersOwnCall: if its address is the higher, it ignores a call while its own is unanswered. That is 1.6.
+	PrefersOwnCall bool
 	// RelayPanicsOnMigration: as a relay, it panics at its check of a replaced tunnel, if one of that tunnel's entries
 	// has been requested on the new one and the target has yet to answer. That is 1.9.
 	RelayPanicsOnMigration bool
@@ -75,8 +79,8 @@ func (t *Tunnel) Quirks() Quirks {
 		HidesRestart: true, KeepsOldTunnels: true, RevertsToOldTunnel: wary, LosesRelayOnClose: wary,
 
 		RequestsEntryOnce: true, UsesUnansweredEntry: true, KeepsTunnelWithNoRelay: true, FramesFollowPrimary: true,
-		RelayPausesOnRequest: true, RelayUsesFirstAddress: true,
+		SplitsOnCrossedCalls: wary, RelayPausesOnRequest: true, RelayUsesFirstAddress: true,
 
-		DropsTunnelOnRehandshake: old, RelayPanicsOnMigration: old, RelayIgnoresFirstRequest: old && wary, AcceptsLowCounters: old,
+		DropsTunnelOnRehandshake: old, PrefersOwnCall: old, RelayPanicsOnMigration: old, RelayIgnoresFirstRequest: old && wary, AcceptsLowCounters: old,
 	}
 }

@@ -11,6 +11,7 @@
 //	restart.go    finding out that the host at a replaced relay tunnel has restarted
 //	recovery.go   entries and tunnels that only one host still has
 //	stranded.go   ending a Nebula's tunnel with the entry that it took
+//	crossing.go   keeping two Nebulas' calls from crossing
 package relay
 
 import (
@@ -269,6 +270,7 @@ func (r *Manager) forwardOne(e *Entry) {
 	}
 	if r.exists(e.onward) && r.Self.Config.Relay.AmRelay {
 		e.relay.ForwardTo(e.onward.relay)
+		e.relay.YieldCalls(yieldTime(e.tunnel, e.onward.tunnel))
 	} else {
 		e.relay.ForwardTo(nil)
 	}
