@@ -246,15 +246,41 @@ func TestOurRelayRenewsWithoutLossToTheOldestNebula(t *testing.T) {
 // The second request has the relay make its entries anew, and a later Nebula refuses another index for one.
 func TestCallsThatCrossAtTheOldestNebulaRelayMakeATunnel(t *testing.T) {
 	t.Parallel()
-	s, _, ends := relayedSite(t, lab.Options{}, "1.6.1", ours, binaries.Latest)
-	a, b := ends[0], ends[1]
-	check(t, s.SetPaths(lab.Path{Delay: 40 * time.Millisecond}))
+	const lead = 40 * time.Millisecond
+	for name, nebulasLead := range map[string]time.Duration{"Nebula first": lead, "ours first": -lead} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, _, ends := relayedSite(t, lab.Options{}, "1.6.1", ours, binaries.Latest)
+			check(t, s.SetPaths(lab.Path{Delay: lead}))
+			check(t, callEachOther(ends[0], ends[1], nebulasLead))
+		})
+	}
+}
+
+// The Nebula's request waits at the relay for longer than ours is put off.
+func TestCallsThatCrossAtAPausedRelayOfTheOldestNebulaMakeATunnel(t *testing.T) {
+	t.Parallel()
+	_, relay, ends := relayedSite(t, lab.Options{}, "1.6.1", ours, binaries.Latest)
+	check(t, ends[1].Configure(lab.Settings{"handshakes.try_interval": "1s"})) // so that it asks once meanwhile
+	check(t, ends[1].Restart())
+	ends[1].reach(relay, patience)
+	check(t, relay.Pause())
+	resumed := make(chan error, 1)
+	time.AfterFunc(1700*time.Millisecond, func() { resumed <- relay.Resume() })
+	knownbug.Sometimes(t, "calls-cross-at-a-1-6-relay", callEachOther(ends[0], ends[1], 1500*time.Millisecond))
+	check(t, <-resumed)
+}
+
+// callEachOther has b ping a, some time before a pings b, and returns an error if a has no answer.
+func callEachOther(a, b node, lead time.Duration) error {
 	pinging := make(chan error)
 	go func() {
-		_, err := traffic.Ping(t.Context(), b.v4(), a.Host.Overlay, traffic.PingOptions{Interval: 100 * time.Millisecond, Count: 10})
+		time.Sleep(-lead)
+		_, err := traffic.Ping(b.t.Context(), b.v4(), a.Host.Overlay, traffic.PingOptions{Interval: 100 * time.Millisecond, Count: 10})
 		pinging <- err
 	}()
+	time.Sleep(lead)
 	symptom := lateAnswer(a, b)
-	check(t, <-pinging)
-	knownbug.Sometimes(t, "calls-cross-at-a-1-6-relay", symptom)
+	check(a.t, <-pinging)
+	return symptom
 }

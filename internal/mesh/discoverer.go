@@ -93,6 +93,7 @@ func (d *discoverer) called(host netip.Addr, from netip.AddrPort, now mono.Time)
 }
 
 func (d *discoverer) sought(host netip.Addr, now mono.Time) {
+	d.relays.Sought(host, now)
 	switch t := d.carrier(host); {
 	case t == nil:
 		// Our NAT will not let it in, so the two handshakes cannot cross.

@@ -59,6 +59,8 @@ type Quirks struct {
 	RelayPanicsOnMigration bool
 	// RelayIgnoresFirstRequest: as a relay, it leaves the first request on a host's new tunnel unanswered. That is 1.6.
 	RelayIgnoresFirstRequest bool
+	// RelayDropsCrossedEntries: as a relay, it drops both of a pair's entries if their first requests cross. That is 1.6.
+	RelayDropsCrossedEntries bool
 	// AcceptsLowCounters: it admits a relay frame from its first replay window, however far that window has moved.
 	AcceptsLowCounters bool
 }
@@ -81,6 +83,7 @@ func (t *Tunnel) Quirks() Quirks {
 		RequestsEntryOnce: true, UsesUnansweredEntry: true, KeepsTunnelWithNoRelay: true, FramesFollowPrimary: true,
 		SplitsOnCrossedCalls: wary, RelayPausesOnRequest: true, RelayUsesFirstAddress: true,
 
-		DropsTunnelOnRehandshake: old, PrefersOwnCall: old, RelayPanicsOnMigration: old, RelayIgnoresFirstRequest: old && wary, AcceptsLowCounters: old,
+		DropsTunnelOnRehandshake: old, PrefersOwnCall: old, RelayPanicsOnMigration: old, RelayIgnoresFirstRequest: old && wary,
+		RelayDropsCrossedEntries: old && wary, AcceptsLowCounters: old,
 	}
 }

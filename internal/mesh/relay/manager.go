@@ -2,16 +2,17 @@
 //
 // A relay tunnel is a direct tunnel between an end and the relay. It has an Entry for each target, whose index its frames carry.
 //
-//	state.go      an Entry's roles and states, and every transition
-//	manager.go    requests and responses, and where a forwarder's frames go
-//	table.go      how entries are made, bounded and removed
-//	choice.go     which of a peer's relays carries its data
-//	migration.go  the move to a relay tunnel's replacement
-//	silence.go    asking again for a target that has fallen silent
-//	restart.go    finding out that the host at a replaced relay tunnel has restarted
-//	recovery.go   entries and tunnels that only one host still has
-//	stranded.go   ending a Nebula's tunnel with the entry that it took
-//	crossing.go   keeping two Nebulas' calls from crossing
+//	state.go             an Entry's roles and states, and every transition
+//	manager.go           requests and responses, and where a forwarder's frames go
+//	table.go             how entries are made, bounded and removed
+//	choice.go            which of a peer's relays carries its data
+//	migration.go         the move to a relay tunnel's replacement
+//	silence.go           asking again for a target that has fallen silent
+//	restart.go           finding out that the host at a replaced relay tunnel has restarted
+//	recovery.go          entries and tunnels that only one host still has
+//	stranded.go          ending a Nebula's tunnel with the entry that it took
+//	crossed_calls.go     keeping two Nebulas' calls from crossing
+//	crossed_requests.go  a pair's requests that cross at the oldest Nebula relay
 package relay
 
 import (
@@ -38,7 +39,8 @@ type Manager struct {
 	byIndex map[wire.Index]*Entry
 	order   list.List // as in entrySet, but of all relay tunnels
 	// lapsed lists the relay tunnels that have lost an entry at an end of a pair, which Nebula still has.
-	lapsed []*hostmap.Tunnel
+	lapsed  []*hostmap.Tunnel
+	seekers seekers
 }
 
 // New returns one with no entries.
@@ -68,7 +70,7 @@ func (r *Manager) directTunnel(addr netip.Addr, now mono.Time) *hostmap.Tunnel {
 // a healthy tunnel is heard through it, or a silent one was until lately.
 func (r *Manager) Request(relay, target netip.Addr, silent bool, now mono.Time) {
 	relayTunnel := r.directTunnel(relay, now)
-	if relayTunnel == nil {
+	if relayTunnel == nil || r.awaitsTargetsRequest(relayTunnel, target, now) || r.mendsCrossing(r.entryFor(relayTunnel, target), now) {
 		return
 	}
 	if e := r.entryFor(relayTunnel, target); e != nil && e.role == Endpoint && relayTunnel.Quirks().RelayPausesOnRequest {
@@ -143,7 +145,11 @@ func (r *Manager) Handle(relayTunnel *hostmap.Tunnel, body []byte, now mono.Time
 	case relayTunnel.Relayed() || msg.InitiatorIndex == 0:
 	case msg.Type == wire.RelayResponse && msg.ResponderIndex != 0:
 		r.takeResponse(relayTunnel, msg, now)
-	case msg.Type != wire.RelayRequest || r.Self.Identity.IsOwn(msg.From):
+	case msg.Type != wire.RelayRequest:
+	case r.Self.Identity.IsOwn(msg.From):
+		if r.Self.Identity.IsOwn(msg.To) {
+			r.acceptMended(relayTunnel, msg, now)
+		}
 	case r.Self.Identity.IsOwn(msg.To):
 		r.accept(relayTunnel, msg, now)
 	case r.Self.Config.Relay.AmRelay:
@@ -153,6 +159,7 @@ func (r *Manager) Handle(relayTunnel *hostmap.Tunnel, body []byte, now mono.Time
 
 // accept is the target's part.
 func (r *Manager) accept(relayTunnel *hostmap.Tunnel, msg wire.RelayControl, now mono.Time) {
+	noteCrossing(entriesOf(relayTunnel).byTarget[msg.From], now)
 	if e := r.entry(relayTunnel, msg.From, Endpoint, now); e != nil {
 		// Nebula passes on each of the target's repeats, though it may forward nothing of ours until we ask.
 		repeated := e.usable() && e.remote == msg.InitiatorIndex && relayTunnel.Quirks().RelayPausesOnRequest

@@ -114,7 +114,10 @@ func (r *Manager) relayedReply(relayTunnel *hostmap.Tunnel, h wire.Header, body 
 // has one, which may have lapsed here. So each address ahead of the one that was dialled gets its entry, as a second name for the one in use.
 func (r *Manager) Adopt(t *hostmap.Tunnel, now mono.Time) {
 	current := r.EntryOf(t.Path())
-	if current == nil || !current.tunnel.Quirks().RelayUsesFirstAddress || !slices.Contains(r.lapsed, current.tunnel) {
+	if current == nil {
+		return
+	}
+	if current.crossed = 0; !current.tunnel.Quirks().RelayUsesFirstAddress || !slices.Contains(r.lapsed, current.tunnel) {
 		return
 	}
 	for _, addr := range t.Cert.Addrs[:max(0, slices.Index(t.Cert.Addrs, current.target))] {
