@@ -57,6 +57,8 @@ const (
 	leadBackGap = 500 * time.Millisecond
 )
 
+var errOvertaken = errors.New("the peer has taken up a later tunnel since it began this handshake")
+
 // responder answers message 1. Its tunnels disturb nothing until they are confirmed.
 type responder struct {
 	hostmap.Env
@@ -174,6 +176,9 @@ func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono
 	}
 	if err := r.permits(res.Peer.Addrs, a.askers[0]); err != nil {
 		return err
+	}
+	if nebula.Overtaken(r.Table.Primary(res.Peer.Addrs[0]), res.PeerTime, now) {
+		return errOvertaken
 	}
 	t, err := r.lifecycle.install(res, a.askers[0], now)
 	if err != nil {

@@ -309,6 +309,20 @@ func (r *Relay) Newest() uint64 { return r.newest }
 // Inherit takes what Newest returned in another process.
 func (r *Relay) Inherit(newest uint64) { r.newest = newest }
 
+// SaveInner returns what InheritInner needs in another process.
+func (r *Relay) SaveInner(now mono.Time) handover.Inner {
+	inner := r.Inner()
+	return handover.Inner{Index: uint32(inner.Index), Called: inner.Called, DataAge: r.inner.data.age(now)}
+}
+
+// InheritInner takes what SaveInner returned.
+func (r *Relay) InheritInner(saved handover.Inner, now mono.Time) {
+	if saved.Index != 0 {
+		r.SetInner(Inner{Index: wire.Index(saved.Index), Called: saved.Called})
+		r.inner.data.inherit(saved.DataAge, now)
+	}
+}
+
 // Inherit continues another process's generations, and the datagrams that it had begun to read. It comes before any tunnel is added.
 func (p *Plane) Inherit(saved *handover.State) {
 	if saved.Epoch.ID != 0 {

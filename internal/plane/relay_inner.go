@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"laneway/internal/handover"
 	"laneway/internal/mono"
 	"laneway/internal/wire"
 )
@@ -62,20 +61,6 @@ func (r *Relay) SetInner(to Inner) {
 	r.inner.index.Store(uint32(to.Index))
 	r.inner.origin.Store(uint32(origin))
 	r.inner.data.Store(int64(to.Data))
-}
-
-// SaveInner returns what InheritInner needs in another process.
-func (r *Relay) SaveInner(now mono.Time) handover.Inner {
-	inner := r.Inner()
-	return handover.Inner{Index: uint32(inner.Index), Called: inner.Called, DataAge: r.inner.data.age(now)}
-}
-
-// InheritInner takes what SaveInner returned.
-func (r *Relay) InheritInner(saved handover.Inner, now mono.Time) {
-	if saved.Index != 0 {
-		r.SetInner(Inner{Index: wire.Index(saved.Index), Called: saved.Called})
-		r.inner.data.inherit(saved.DataAge, now)
-	}
 }
 
 // YieldCalls has r drop a message 1 while one in the opposite direction is unanswered, and younger than wait. Its sender will repeat it.

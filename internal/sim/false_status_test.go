@@ -43,6 +43,7 @@ func TestNebulaClonesBehindARelayAreReported(t *testing.T) {
 			flow.Stop()
 			machine.Kill()
 		}
+		s.want(relay.Peer(host).Duplicate.Remotes != nil, "the relay, which sees their addresses, reports no duplicate")
 		var symptom error
 		if !reported {
 			symptom = errors.New("two machines took eight turns at one address, and no duplicate is reported")

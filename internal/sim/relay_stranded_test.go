@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 
 	"laneway/internal/compat"
@@ -73,5 +74,42 @@ func TestCrashedHostCallsItsRelayedNebula(t *testing.T) {
 		ours.Start()
 		s.run(promise)
 		s.want(ours.Peer(nebula).Relay == hub.Addr, "the Nebula was not called")
+	})
+}
+
+// A real Nebula would send the packets that it has queued for its own call.
+func TestCallToAStrandedNebulaTakesThePlaceOfItsOwn(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		ours, nebula, hub := s.relayToNebula()
+		s.apart(hub, nil)
+		s.introduce(ours, nebula)
+		s.run(20 * second)
+		var call sim.Datagram
+		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
+			if !isFrame(h) || d.From.Addr() != nebula.Public {
+				return true
+			}
+			inner, _ := wire.ParseHeader(d.Data[wire.HeaderLen:])
+			if inner.Type != wire.TypeHandshake || inner.Counter != 1 {
+				return true
+			}
+			call, call.Data = d, slices.Clone(d.Data)
+			return false
+		})
+		for _, h := range []*sim.Host{ours, nebula} {
+			h.Kill()
+			h.Start()
+		}
+		s.run(500 * ms)
+		flow := s.AddFlow(nebula, ours, 50*ms, 100)
+		s.run(promise)
+		s.check(overdue(flow))
+		if call.Data == nil {
+			s.Fatal("the Nebula has not called")
+		}
+		s.apart(hub, nil)
+		s.Net.Send(call)
+		s.run(second)
+		s.want(ours.Stats().Counters.Refused == 1, "%d calls were refused", ours.Stats().Counters.Refused)
 	})
 }

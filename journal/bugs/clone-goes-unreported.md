@@ -19,7 +19,7 @@ A holder's address was first read as it was replaced. A log of two real Nebula 1
 | Refusing the newcomer | It is as likely to be the true host after a crash, and would be locked out |
 
 **What is left.** The packets are still lost: only the operator can say which machine is the true one. The clones themselves are not told, so look at a lighthouse.
-Nebula clones that call only through a relay are not seen. One Nebula that calls from two addresses in turn, six times in five minutes, would pass for two.
+A peer does not see Nebula clones that call it only through a relay. No fix is possible there: their turns put the same frames on its wire as one machine's restarts do. A Laneway relay or lighthouse sees their addresses, and reports them. One Nebula that calls from two addresses in turn, six times in five minutes, would pass for two.
 
 **Tests.** `TestTwoMachinesWithOneCertificateAreReported`, and `TestOneMachineIsNoDuplicateOfItself`, which restarts, upgrades, moves and renews one host.
 `TestNebulaClonesBehindARelayAreReported` is an expected failure, for what is left.

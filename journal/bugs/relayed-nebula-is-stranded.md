@@ -65,27 +65,53 @@ If we began the new hop to a Nebula of 1.9 or older, and no recv_error came firs
 **Another** (`vrelays4-blip-at-renewal-ends-ways`). Any packet on the new hop counted as an answer, so 1.2 s of a one-way outage at a renewal passed for a restart. That ended the idle ways too, and stranded their Nebula for 12 s.
 Only a test reply now counts, and only busy ways end: `TestOneWayOutageAtANebulasRenewalEndsNoWay`.
 
+## When the Nebula is idle, or the relay cannot tell
+
+Six cases were left, each with a wait of 10 to 20 s. The `vrelays4` and `wrelays4` testers, models, found the third and fifth.
+
+| Case | Test, in `e2e` |
+|---|---|
+| Its relay restarts | `TestIdleNebulaResumesAfterItsRelayRestarts` |
+| One of two relays stops | `TestNebulaCallsByTheOtherRelayWhenItsOwnStops` |
+| It gives up its hop in an outage | `TestIdleNebulaResumesAfterItGaveUpOurRelay` |
+| Our relay calls a 1.6.1 again | `TestOldestNebulaKeepsItsWaysWhenOurRelayCallsItAgain` |
+| Its peer returns renewed, after 6 s | `TestNebulaBehindOurRelayResumesAfterItsPeerComesBackRenewedAndLate` |
+| Its Laneway peer crashes behind a Nebula relay | `TestNebulaBehindANebulaRelayResumesAfterItsPeerCrashes` |
+
+**Cause.** A Nebula that loses its hop keeps the tunnels inside it, and sends nothing that could be answered. The relay told it only in answer to a frame.
+
+**A wrong guess.** A lost hop looks like a restart, so it seemed that the relay must choose whom to strand: move the ways, or end them. Ending them is right either way, if the pair is told.
+
+**A failed attempt: b5136596.** The relay named the inner tunnel to both ends as an entry ended, if both directions had taken it. That was meant to show that the pair had no other relay, and it does not.
+A tester, a model, stopped one of two relays under a pair of 1.11.1, of which only the sender listed relays. They were silent for the remaining 22 s, in 2 runs of 2, and had lost nothing before. The commit was taken out.
+
+**What it had missed,** by the source of each release from 1.6.1 to 1.11.1. The end that answers keeps every relay that a copy of message 1 came by, and takes the next when one goes. It may be unable to call.
+The end that called keeps only the relay of the first answer, and can call again.
+
+**Fix** (`mesh/relay/stranded.go`). A forwarding entry notes its frames' inner index, and whether that first came after its host's message 1. Only such a caller's tunnel is ended.
+
+| The pair | Who is told |
+|---|---|
+| Idle for 5 s | Both |
+| Busy, and both are Nebulas | The caller. If both called, Nebula would send its queue behind later packets |
+| Busy, and a Laneway answered | Nobody, as the Laneway calls |
+| Data has gone only to the caller for 1.2 s, or the other end sends by another relay and the caller is quiet | Nobody. The caller would not call again |
+
+A replaced hop is now tested though it is idle, and its idle ways end if their pair is told. A renewed Nebula's ways wait for the new hop's confirmation.
+
+**Fix for the last case,** which had been called impossible. The [record of closes](../confirmed-closes.md) names the peers, so the next daemon calls those that were relayed. It lists them twice, which 0.2.0 can read.
+That call [waits 1.5 s, and takes the place of Nebula's own](paused-pair-behind-our-relay.md).
+
+**Cost.** A relay reads the inner header of each frame to or from a Nebula. A renewed 1.6.1 that it calls again pays a handshake. By reading, a pair that has since gone direct ignores the recv_errors, and logs them as spoofed.
+If a caller falls silent within 1.2 s before its relay stops, a stream to it by a second relay ends at once. Nebula's own timers would have ended it within 20 s.
+
+**More tests.** `TestStreamToANebulaThatListsNoRelayOutlivesOneOfTwo`, in `e2e`, guards the case that undid the first attempt.
+`TestStoppingRelayEndsOnlyATunnelThatItsNebulaWouldKeepInVain` and `TestCrashedHostCallsItsRelayedNebula` are in `internal/sim`.
+
 ## What is left
 
-Behind a *Nebula* relay the wait remains, as among Nebulas, and no fix of ours is possible. That relay says nothing, and the restarted host has no keys, and cannot tell from a frame who sent it.
-`TestNebulaBehindANebulaRelayResumesAfterItsPeerCrashes` is the expected failure.
+A relay that *crashes* loses those indexes. A Nebula that makes its new hop before it next sends to its peer still waits: `TestIdleNebulaResumesAfterItsRelayCrashes` is the expected failure.
+The relay would have to keep each pair on disk. That was not built.
 
-So it does for a Nebula that was idle when its relay stopped: `TestIdleNebulaResumesAfterItsRelayRestarts`. The relay's close takes its entry and leaves its tunnel, so it sends nothing that could be answered.
-A stopping relay could name each inner tunnel in a recv_error, if it kept every entry's last inner index. That was not built: it would also end tunnels that have a second relay, and lose their packets in flight.
-
-A peer that comes back renewed *and* sends no recv_errors still strands a Nebula that is idle meanwhile, by reading: its ways move as they did before.
-
-A 1.6.1 that has *not* been renewed loses those 10 s, since no way moves then. That case of the test is an expected failure.
-Moving them was not tried: we cannot tell 1.6.1 from 1.9.5, which [can panic](nebula-relay-panics.md) if its relayed tunnel ends meanwhile, as it may after a cut.
-
-A Nebula that gives up its hop in an outage, after about 18 s, keeps its idle relayed tunnels too, and then loses 12 to 18 s on each. It does so behind a 1.11.1 relay as well.
-The `vrelays4` and `wrelays4` testers, models, showed it (`wrelays4-renewed-nebula-that-gave-up-its-hop`). `TestIdleNebulaResumesAfterItGaveUpOurRelay` is the expected failure.
-To the relay that looks just like a restart, so it must choose. Moving the ways cures this case and strands the senders to a restarted host. **That is a cost of the fix above:** a Nebula that was renewed in an outage of 18 to 20 s had lost nothing.
-
-A Nebula that returns renewed after 6 s or more, or at a round trip of 300 ms, still strands its sender for about 20 s (`wrelays4-slow-renewed-restart`). The relay has begun the new hop itself by then,
-so its 2 s have run out, or the unconfirmed hop passes for proof. The tester tried waiting for confirmation and counting from it. That cured 8 runs of 8 with 1.10.3 and 1.11.1, but cannot help 1.9 or older,
-and by reading it widens the cost just described, so it was not kept. `TestNebulaBehindOurRelayResumesAfterItsPeerComesBackRenewedAndLate` is the expected failure.
-
-**Tried, and undone: b5136596.** A relay named the inner tunnel in a `recv_error` as its entry ended, and a restarted daemon called the relayed Nebulas that it had lost. That cured five expected failures.
-But a tester, a model, stopped one of two relays under a pair of 1.11.1, of which only the sender listed relays. They were silent for the remaining 22 s, in 2 runs of 2, and had lost nothing before.
-By reading, the notice ends a tunnel that still has another relay. The call after a crash may be sound by itself.
+With recv_errors off, a Nebula that alone was paused for 45 s still waits 13 to 17 s.
+By reading, so does an idle Nebula that had answered a Laneway's call, as the relay cannot tell whether that Laneway has moved to another relay. So does one whose peer crashes behind a Nebula relay with no state directory.

@@ -1,4 +1,4 @@
-# Open, in Nebula: two relayed Nebulas whose handshakes cross can lose their tunnel
+# Two relayed Nebulas whose handshakes crossed could lose their tunnel
 
 **Found by** a failure of `TestIdleRelayedPairOutlivesTheRelaysNewTunnels`, after which `punchy.respond` was turned off for its Nebulas. See [the audit](../test-audit.md#weaker-and-left-so).
 
@@ -11,4 +11,14 @@ But a 1.6.1 with the higher address ignores a call while its own is pending. Two
 
 **Why nothing later helps.** Both entries still stand, so a relay cannot tell data for a dropped tunnel from a one-way stream.
 
-**Tests.** `TestRelayedNebulasWhoseCallsCrossKeepATunnel` makes the calls cross, and is an expected failure. So is `TestIdleNebulasThatCallBackOutliveTheRelaysNewTunnels`, in which they seldom do. There, no answer in a minute is a failure.
+**Fix** (`mesh/relay/crossed_calls.go`). The same, but a host that may be such a 1.6.1 gives way for only its hop's round trip and 40 ms. Both ends then take up the two tunnels in one order.
+At 150 ms a hop, pairs of 1.9.5 or 1.11.1 lost their tunnel in 4 runs of 6 before, and in 0 of 8 after.
+
+**Not chosen.** To do so only from 1.10, which would leave the bug to 1.7 to 1.9. Or to hold the call and pass it on behind the answer: by reading, a 1.6.1 has forgotten it by then, and its peer would take it up.
+
+**Cost.** The second call takes one more of Nebula's retries, and Nebula queues only 100 packets meanwhile. Two 1.6.1 that began to send 100 a second at once, at 20 ms a hop, lost 1 to 16 of them in 20 runs of 176, against 0 of 176.
+At 150 ms they lost about 100 each way, against 65. In two runs of about 250 they had no tunnel for 9 s. The one that was traced was 1.6.1's own doing: the higher address sent no call by the relay, and ignored the other's.
+
+**Left,** by reading. Calls can still cross at a Nebula relay, as among Nebulas, or if each of two relays sees another call first.
+
+**Tests.** `TestRelayLetsOneNebulasCallBeAnsweredBeforeItPassesOnTheOthers`, in `internal/sim`. `TestRelayedNebulasWhoseCallsCrossKeepATunnel` and `TestIdleNebulasThatCallBackOutliveTheRelaysNewTunnels`, in `e2e`.

@@ -50,6 +50,8 @@ type closeState struct {
 	// ensured says that it has been made due, and fenced that a fence has it. Either then takes it off the record.
 	ensured, fenced bool
 	final           plane.SealedClose
+	// unstranded says that the tunnel came of a call to a stranded peer.
+	unstranded bool
 }
 
 // finalClose returns the close of a tunnel that has ended. Unlike the one on record it has the next counter, so Nebula counts no loss for it.
@@ -150,8 +152,16 @@ func (c *Closer) Adopt(t *hostmap.Tunnel, now mono.Time) {
 		c.record.add(t.SealClose(), holder{t.Peer.Addr, t.Relayed()})
 	}
 	if d := c.byPeer[t.Peer.Addr]; d != nil {
+		hostmap.StateOf[closeState](t).unstranded = d.callAt != 0 && t.Initiator()
 		c.round(d, now)
 	}
+}
+
+// Overtaken reports whether a call to a stranded peer has passed the peer's own, whose message 1 has the given Time.
+// An answer would have it send what it has queued for that call, behind the data that has come since.
+func Overtaken(primary *hostmap.Tunnel, called uint64, now mono.Time) bool {
+	return primary != nil && hostmap.StateOf[closeState](primary).unstranded && now.Sub(primary.Created) < closeMemory &&
+		called < primary.PeerTime && primary.Activity().DataHeard != 0
 }
 
 // Release takes a tunnel that is ending, while it still has its relay entries. last says that its peer has no other.

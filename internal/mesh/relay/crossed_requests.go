@@ -62,27 +62,27 @@ func noteCrossing(e *Entry, now mono.Time) {
 	}
 }
 
-// mendsCrossing reports whether it has asked for the relay's side of an entry that has carried no handshake since its requests crossed.
+// repairsCrossing reports whether it has asked for the relay's side of an entry that has carried no handshake since its requests crossed.
 // The relay names its new index only in a request to us. It sends one if we ask for the way from the target to this host.
-func (r *Manager) mendsCrossing(e *Entry, now mono.Time) bool {
+func (r *Manager) repairsCrossing(e *Entry, now mono.Time) bool {
 	if e == nil || e.crossed == 0 || len(r.tunnelsVia(e)) > 0 {
 		return false
 	}
 	h, wait := entriesOf(e.tunnel), r.responseTime(e)
-	if now.Sub(e.crossed) < wait || r.exists(h.mending) && now.Sub(h.mending.crossed) < wait {
+	if now.Sub(e.crossed) < wait || r.exists(h.repairing) && now.Sub(h.repairing.crossed) < wait {
 		return false
 	}
-	e.crossed, h.mending = now, e
+	e.crossed, h.repairing = now, e
 	r.requestOn(e.tunnel, e.target, now) // so that the relay's entry has our index, or our next request would drop it again
 	r.sendRequest(e, wire.RelayControl{Type: wire.RelayRequest, Form: wire.OldForm, From: e.target, To: r.Self.Identity.Addrs()[0], InitiatorIndex: e.local}, now)
 	return true
 }
 
-// acceptMended takes that request from the oldest relay, which names this host as both ends. Our response has it answer the target.
-func (r *Manager) acceptMended(relayTunnel *hostmap.Tunnel, msg wire.RelayControl, now mono.Time) {
+// acceptRepair takes that request from the oldest relay, which names this host as both ends. Our response has it answer the target.
+func (r *Manager) acceptRepair(relayTunnel *hostmap.Tunnel, msg wire.RelayControl, now mono.Time) {
 	h := entriesOf(relayTunnel)
-	if e := h.mending; r.exists(e) {
-		h.mending, msg.From = nil, e.target
+	if e := h.repairing; r.exists(e) {
+		h.repairing, msg.From = nil, e.target
 		r.accept(relayTunnel, msg, now)
 		r.mesh.Ready(e.target, e.tunnel, e.relay.Path(), now)
 	}

@@ -70,7 +70,7 @@ func (r *Manager) directTunnel(addr netip.Addr, now mono.Time) *hostmap.Tunnel {
 // a healthy tunnel is heard through it, or a silent one was until lately.
 func (r *Manager) Request(relay, target netip.Addr, silent bool, now mono.Time) {
 	relayTunnel := r.directTunnel(relay, now)
-	if relayTunnel == nil || r.awaitsTargetsRequest(relayTunnel, target, now) || r.mendsCrossing(r.entryFor(relayTunnel, target), now) {
+	if relayTunnel == nil || r.awaitsTargetsRequest(relayTunnel, target, now) || r.repairsCrossing(r.entryFor(relayTunnel, target), now) {
 		return
 	}
 	if e := r.entryFor(relayTunnel, target); e != nil && e.role == Endpoint && relayTunnel.Quirks().RelayPausesOnRequest {
@@ -148,7 +148,7 @@ func (r *Manager) Handle(relayTunnel *hostmap.Tunnel, body []byte, now mono.Time
 	case msg.Type != wire.RelayRequest:
 	case r.Self.Identity.IsOwn(msg.From):
 		if r.Self.Identity.IsOwn(msg.To) {
-			r.acceptMended(relayTunnel, msg, now)
+			r.acceptRepair(relayTunnel, msg, now)
 		}
 	case r.Self.Identity.IsOwn(msg.To):
 		r.accept(relayTunnel, msg, now)

@@ -42,8 +42,8 @@ type entrySet struct {
 	tests, misses int
 	// answered is when a test reply last came on it.
 	answered mono.Time
-	// mending is the entry that mendsCrossing last asked for, or nil. The relay's answer does not name it.
-	mending *Entry
+	// repairing is the entry that repairsCrossing last asked for, or nil. The relay's answer does not name it.
+	repairing *Entry
 }
 
 // Entry is one relay tunnel's half of a relayed pair.
@@ -62,7 +62,7 @@ type Entry struct {
 	form   wire.AddrForm
 	// asked is when it was last requested, and responded when the last response came or left.
 	asked, responded mono.Time
-	// crossed is when the relay's request crossed ours, or that was last mended. It is 0 once a tunnel has taken the entry.
+	// crossed is when the relay's request crossed ours, or that was last repaired. It is 0 once a tunnel has taken the entry.
 	crossed mono.Time
 	// repeat asks again for an entry that moves to this relay tunnel, and expiry checks one at an end for disuse.
 	repeat, expiry *timer.Timer
