@@ -10,4 +10,3 @@ So the tree went back to c63caf53, with only [one later fix](bugs/nebulas-thread
 
 The testers were models, and showed each on real daemons.
 
-- Opening a Nebula's NAT reports an address that `local_allow_list` forbids, and misses NATs on 100.64/10. An idle Nebula's path is not watched after an outage.

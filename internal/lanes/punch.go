@@ -9,6 +9,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
+	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
 
@@ -185,6 +186,6 @@ func (pu *puncher) toSearchPorts(first, n int) (paths []*path.Path) {
 // peerIsTranslated reports whether the peer has a private address, and is reached at another that it does not offer.
 func (pu *puncher) peerIsTranslated() bool {
 	return !pu.paths.Pairs[0].Offered && slices.ContainsFunc(pu.host.Remotes(pu.tunnel), func(remote netip.AddrPort) bool {
-		return remote.Addr().IsPrivate() && remote.Addr() != pu.paths.Primary.Addr.Addr()
+		return underlay.Private(remote.Addr()) && remote.Addr() != pu.paths.Primary.Addr.Addr()
 	})
 }

@@ -57,7 +57,7 @@ func (d *Discovery) reports() bool {
 // UpdateSoon makes an update due within a second, so that many callers share one.
 func (d *Discovery) UpdateSoon(now mono.Time) { d.nextUpdate = min(d.nextUpdate, now.Add(time.Second)) }
 
-// UpdateWith sends every lighthouse an update now, with some more addresses.
+// UpdateWith sends every lighthouse an update now, with some more addresses. They come first, as Nebula keeps only ten.
 func (d *Discovery) UpdateWith(more []netip.AddrPort) (out Output) {
 	for _, lighthouse := range d.cfg.Lighthouse.Hosts {
 		if d.reports() {
@@ -68,7 +68,7 @@ func (d *Discovery) UpdateWith(more []netip.AddrPort) (out Output) {
 }
 
 func (d *Discovery) update(out *Output, lighthouse netip.Addr, more ...netip.AddrPort) {
-	m := wire.Meta{Type: wire.MetaUpdate, Form: d.formFor(lighthouse), Addrs: append(d.Advertised(), more...), Relays: d.cfg.Relay.Relays}
+	m := wire.Meta{Type: wire.MetaUpdate, Form: d.formFor(lighthouse), Addrs: slices.Concat(more, d.Advertised()), Relays: d.cfg.Relay.Relays}
 	if m.Form == wire.OldForm {
 		m.Host = d.id.Initiating().Cert.Networks()[0].Addr()
 	}

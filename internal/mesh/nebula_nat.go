@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
+	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
 
@@ -15,7 +16,7 @@ const reportLead = 30 * time.Millisecond
 
 func (d *discoverer) behindNAT(t *hostmap.Tunnel) bool {
 	return !t.Relayed() && slices.ContainsFunc(d.discovery.Candidates(t.Peer.Addr), func(remote netip.AddrPort) bool {
-		return remote.Addr().IsPrivate() && remote.Addr() != t.Path().Addr.Addr()
+		return underlay.Private(remote.Addr()) && remote.Addr() != t.Path().Addr.Addr()
 	})
 }
 
@@ -37,12 +38,18 @@ func (d *discoverer) askToOpen(t *hostmap.Tunnel, ports []int, now mono.Time) {
 	d.Timers.New(func(now mono.Time) { d.apply(d.discovery.UpdateWith(nil), now) }).Set(turn.Add(2 * reportLead))
 }
 
-// addressSeenBy returns the one at which a tunnel's peer can reach any of our ports.
+// addressSeenBy returns the one at which a tunnel's peer can reach any of our ports, out of those that lighthouses may be told.
 func (d *discoverer) addressSeenBy(t *hostmap.Tunnel, now mono.Time) (own netip.Addr, known bool) {
-	own = t.Path().Local
-	nat := d.ownNAT(now)
-	for _, public := range append(nat.Seen, d.discovery.Advertised()...) {
-		if (!own.IsValid() || own.IsPrivate() && !public.Addr().IsPrivate()) && public.Addr().Is4() == t.Path().Addr.Addr().Is4() {
+	nat, advertised := d.ownNAT(now), d.discovery.Advertised()
+	if slices.ContainsFunc(advertised, func(a netip.AddrPort) bool { return a.Addr() == t.Path().Local }) {
+		own = t.Path().Local
+	}
+	// Of our interfaces' addresses, only those that are advertised will do.
+	translated := slices.DeleteFunc(nat.Seen, func(seen netip.AddrPort) bool {
+		return nat.Kind == wire.NoNAT || !d.Self.Config.Lighthouse.LocalAllow.Allow(seen.Addr())
+	})
+	for _, public := range append(translated, advertised...) {
+		if (!own.IsValid() || underlay.Private(own) && !underlay.Private(public.Addr())) && public.Addr().Is4() == t.Path().Addr.Addr().Is4() {
 			own = public.Addr()
 		}
 	}

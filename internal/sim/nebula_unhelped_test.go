@@ -1,32 +1,37 @@
 package sim_test
 
 import (
-	"errors"
+	"fmt"
 	"net/netip"
 	"testing"
+	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
 	"laneway/internal/sim"
 )
 
-// The probes of an idle tunnel have backed off during the outage, and the peer's return does not bring them forward.
+// An idle peer gives no sign of its return. After 3 s no other port has yet been answered.
 func TestNebulaSpeaksFirstOnAPathThatDiedSoonAfterAnOutage(t *testing.T) {
-	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
-		s.introduce(ours, nebula)
-		s.run(10 * second)
-		s.Net.Tap = func(sim.Datagram) bool { return false }
-		s.run(25 * second)
-		s.Net.Tap = nil
-		s.run(promise)
-		s.Net.Tap = func(d sim.Datagram) bool { return d.To != ours.Listen() }
-		flow := s.AddFlow(nebula, ours, 50*ms, 100)
-		s.run(3 * promise)
-		knownbug.Sometimes(s, "idle-nebula-is-unwatched-after-an-outage", overdue(flow))
-	})
+	for _, settled := range []time.Duration{3 * second, 10 * second} {
+		t.Run(fmt.Sprint(settled), func(t *testing.T) {
+			withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+				s.startAll()
+				s.AddFlow(nebula, ours, time.Hour, 100)
+				s.run(settled)
+				s.Net.Tap = func(sim.Datagram) bool { return false }
+				s.run(25*second + s.upTo(time.Minute))
+				s.Net.Tap = nil
+				s.run(s.upTo(promise) + second/2)
+				s.Net.Tap = func(d sim.Datagram) bool { return d.To != ours.Listen() }
+				flow := s.AddFlow(nebula, ours, 50*ms, 100)
+				s.run(3 * promise)
+				s.check(overdue(flow))
+			})
+		})
+	}
 }
 
 // meetAndLoseThePath has a sheltered Nebula meet our host. That then has only these addresses to report, and their path dies.
@@ -51,17 +56,26 @@ func TestNebulaInANATLeavesADeadPathThoughItsPrivateAddressIsRuledOut(t *testing
 		s.check(err)
 		ours.Config.Lighthouse.RemoteAllow.Global = list
 		flow, _ := s.meetAndLoseThePath(ours, nebula, ours.Public)
-		knownbug.Sometimes(s, "nebula-in-a-nat-has-one-path", overdue(flow))
+		s.check(overdue(flow))
 	})
 }
 
 func TestRequestToOpenANATReportsNoAddressThatIsRuledOut(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		ours, nebula, _ := s.behindNATs(sim.NoNAT, sim.PreservingNAT)
-		var symptom error
-		if _, punchedPool := s.meetAndLoseThePath(ours, nebula); punchedPool {
-			symptom = errors.New("the lighthouse was given ports at an address that may not be reported")
+		_, punchedPool := s.meetAndLoseThePath(ours, nebula)
+		s.want(!punchedPool, "the lighthouse was given ports at an address that may not be reported")
+	})
+}
+
+func TestNebulaInANATLeavesADeadPathToAHostWithManyAddresses(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		ours, nebula, _ := s.behindNATs(sim.NoNAT, sim.PreservingNAT)
+		local := []netip.Addr{ours.Public}
+		for i := range byte(12) {
+			local = append(local, netip.AddrFrom4([4]byte{203, 0, 113, i + 1}))
 		}
-		knownbug.Sometimes(s, "ruled-out-address-is-reported", symptom)
+		flow, _ := s.meetAndLoseThePath(ours, nebula, local...)
+		s.check(overdue(flow))
 	})
 }

@@ -21,12 +21,18 @@ It probes from them after 1.2 and 1.8 s. Any lighthouse will do, Nebula's too. "
 **Cost.** Three messages to each lighthouse, 14 probes and seven sessions in the peer's NAT, once in 3 s while a sheltered Nebula is silent. A host that asks for us in those 60 ms dials the pool ports too.
 
 **What is left.** Either NAT may change ports. The punch then comes from a port that we do not learn, as punches are discarded unread. It also takes a lighthouse, other than this host, and a `punchy.delay` of under 1.7 s.
-A stateful firewall with no NAT is not recognised.
 
 **Tests.** `TestNebulaInANATLeavesAFaultyPath` passes 200 seeds, and `TestNebulaInANATIsLedOffADeadPath` three real releases. `TestNebulaInANATThatChangesPortsLeavesADeadPath` is an expected failure.
 
 **Tried for a NAT that changes ports.** For 3 s after a request, a punch from the peer's address to a port that we had named drew a probe. The simulated flow then resumed, but after 3.7 s, and a real 1.6.1 answered after 2.4 s.
 Nebula 1.9.5 and 1.11.1 failed the same test, which allowed 15 s. That was not traced, and the change was not kept.
 
-**More that is left,** from a tester (a model), with causes by reading. No opening is asked for if the Nebula's own address is in 100.64.0.0/10, or an allow list hides it, as `behindNAT` wants a private one.
-A host with many addresses lists the ports past the ten that are kept.
+## Fixed: NATs that the addresses do not show
+
+A tester (a model) found that no opening was asked for if the Nebula's own address was in 100.64.0.0/10, or an allow list hid it. And a host with ten addresses listed the ports past the ten that Nebula keeps.
+
+Addresses were the wrong evidence. An opening is now asked for unless a probe from another port has been answered, which also covers a stateful firewall. A tunnel in use sends up to three such probes to find out. The ports come first in the report.
+
+**Cost.** A paused Nebula that sends no recv_errors is asked to open too.
+
+**Tests.** `TestNebulaInANATLeavesADeadPathThoughItsPrivateAddressIsRuledOut` and `TestNebulaInANATLeavesADeadPathToAHostWithManyAddresses`.

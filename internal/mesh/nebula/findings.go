@@ -54,9 +54,9 @@ func (n *Paths) FewCallers(t *hostmap.Tunnel, now mono.Time) {
 	}
 }
 
-// openNAT has a peer open its NAT, if that may be what keeps the monitor's search out.
+// openNAT has a peer open its NAT or firewall, if that may be what keeps the monitor's search out. Its addresses need not show one.
 func (n *Paths) openNAT(t *hostmap.Tunnel, now mono.Time) {
-	if monitor := pathStateOf(t).monitor; monitor != nil && monitor.ShutOut(now) && n.mesh.BehindNAT(t) {
+	if monitor := pathStateOf(t).monitor; monitor != nil && monitor.ShutOut(now) && (!probingOf(t).watch.isOpen(t) || n.mesh.BehindNAT(t)) {
 		n.mesh.AskToOpen(t, monitor.Opening(len(n.Self.Ports), now), now)
 	}
 }

@@ -1,6 +1,7 @@
 package nebula
 
 import (
+	"net/netip"
 	"time"
 
 	"laneway/internal/mesh/hostmap"
@@ -19,12 +20,14 @@ const (
 	watchWait = 200 * time.Millisecond
 	// A peer that answers watchTrials probes, and none from other ports, is behind a NAT. It may be a phone, and is not watched.
 	watchTrials = 6
-	// The gap to a peer that is silent on every path doubles so many times, or more if it may send no recv_errors.
-	watchBackoffs, muteBackoffs = 3, 8
+	// openTrials probes from other ports find that out for a tunnel in use.
+	openTrials = 3
+	// A peer that is silent on every path gives no sign of its return. It is sent one probe in outageGap, and after longOutage in longOutageGap.
+	outageGap, longOutage, longOutageGap = 2500 * time.Millisecond, 10 * time.Minute, 12 * time.Second
 )
 
-// watchRounds has the probes on the tunnel's own path and on others, after each round in a row that its own has missed.
-var watchRounds = []struct{ own, others int }{{1, 0}, {1, 1}, {1, 2}, {1, 1}}
+// watchRounds has how many probes leave from other ports, beside one on the tunnel's own path, after each round in a row that this has missed.
+var watchRounds = []int{0, 1, 3}
 
 // watch is that of one primary.
 type watch struct {
@@ -32,9 +35,13 @@ type watch struct {
 	// answered is when its own path last did. answers counts those, and missed the rounds since.
 	answered        mono.Time
 	answers, missed int
-	// open says that a probe from another port has been answered.
-	open bool
+	// open is the peer's address as of the last answer to a probe from another port. trials counts those sent while in use.
+	open   netip.AddrPort
+	trials int
 }
+
+// isOpen reports whether no NAT or firewall keeps our other ports from the peer.
+func (w *watch) isOpen(t *hostmap.Tunnel) bool { return w.open == t.Path().Addr }
 
 func (p *Prober) startWatch(t *hostmap.Tunnel, now mono.Time) {
 	if w := &probingOf(t).watch; t.Quirks().RoamsOnAnyPacket && len(p.Self.Ports) > 1 {
@@ -57,41 +64,70 @@ func (p *Prober) watch(t *hostmap.Tunnel, now mono.Time) mono.Time {
 	w, gap := &probingOf(t).watch, max(watchGap, time.Duration(p.watched)*time.Second/watchRate)
 	monitor, last := pathStateOf(t).monitor, max(w.answered, t.Activity().Heard)
 	asking := now.Sub(t.Activity().Spoke) < gap // whoever has spoken sees to the answer
+	probed := !t.Relayed() && !monitor.Unproven() && p.Self.Config.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr())
 	switch {
 	case now.Sub(last) < gap:
-		w.missed = 0
+		if w.missed = 0; probed && !w.isOpen(t) && w.trials < openTrials && t.Flowing(gap, now) && p.watchElsewhere(t, path.Optimise, now) {
+			w.trials++
+		}
 		return last.Add(gap)
-	case t.Relayed() || asking || monitor.Unproven() || !p.Self.Config.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()):
+	case asking || !probed:
 		w.missed = 0
 		return now.Add(gap / 2)
-	case !w.open && w.answers > watchTrials:
+	case !w.isOpen(t) && w.answers > watchTrials:
 		return mono.Never
 	}
-	round := watchRounds[min(w.missed, len(watchRounds)-1)]
-	if !w.open && w.answers > 0 && w.missed == 0 {
-		round.others = 1
+	defer p.trim(t, watchTrials)
+	if w.missed < len(watchRounds) {
+		others := watchRounds[w.missed]
+		if !w.isOpen(t) && w.answers > 0 {
+			others = max(others, 1)
+		}
+		p.watchOwn(t, now)
+		for range others {
+			p.watchElsewhere(t, path.Handshake, now)
+		}
+	} else if !w.isOpen(t) && w.missed%2 == 0 || !p.watchElsewhere(t, path.Optimise, now) { // its own path may have died meanwhile
+		p.watchOwn(t, now)
 	}
-	for range round.own {
-		p.ask(t, t.Path(), func(now mono.Time) { w.answered, w.missed, w.answers = now, 0, w.answers+1 }, now)
-	}
-	for i := 0; i < round.others && p.Budget.Spend(path.Handshake, 1, 0, now); i++ {
-		p.ask(t, p.elsewhere(t), func(now mono.Time) { p.answeredElsewhere(t, now) }, now)
-	}
-	p.trim(t, watchTrials)
-	if w.missed++; w.missed < len(watchRounds)-1 {
+	switch w.missed++; {
+	case w.missed < len(watchRounds):
 		return now.Add(watchWait + min(t.RoundTrip(), path.MaxPTO))
+	case now.Sub(max(last, t.Created)) < longOutage:
+		return now.Add(max(gap, outageGap))
 	}
-	doublings := min(w.missed-len(watchRounds)+1, muteBackoffs)
-	if w.open {
-		doublings = min(doublings, watchBackoffs)
+	return now.Add(max(gap, longOutageGap))
+}
+
+func (p *Prober) watchOwn(t *hostmap.Tunnel, now mono.Time) {
+	w := &probingOf(t).watch
+	p.ask(t, t.Path(), func(now mono.Time) {
+		if w.missed >= len(watchRounds) {
+			w.timer.Set(now)
+		}
+		w.answered, w.missed, w.answers = now, 0, w.answers+1
+	}, now)
+}
+
+// watchElsewhere sends a probe from another port, and reports whether the budget allowed that.
+func (p *Prober) watchElsewhere(t *hostmap.Tunnel, why path.Priority, now mono.Time) bool {
+	if !p.Budget.Spend(why, 1, 0, now) {
+		return false
 	}
-	return now.Add(gap << doublings)
+	route := p.elsewhere(t)
+	p.ask(t, route, func(now mono.Time) { p.answeredElsewhere(t, route.Addr, now) }, now)
+	return true
 }
 
 // answeredElsewhere has the monitor test the tunnel's own path, if that has missed a round and does not soon answer too.
-func (p *Prober) answeredElsewhere(t *hostmap.Tunnel, now mono.Time) {
+func (p *Prober) answeredElsewhere(t *hostmap.Tunnel, at netip.AddrPort, now mono.Time) {
 	w := &probingOf(t).watch
-	if p.Budget.Answered(0); w.missed > 1 {
+	p.Budget.Answered(0)
+	switch w.open = at; {
+	case w.missed > len(watchRounds): // an outage has ended
+		w.missed = 1
+		w.timer.Set(now)
+	case w.missed > 1:
 		p.Timers.New(func(now mono.Time) {
 			if monitor := pathStateOf(t).monitor; monitor != nil && w.missed > 1 {
 				monitor.NotOverloaded(now)
@@ -99,5 +135,4 @@ func (p *Prober) answeredElsewhere(t *hostmap.Tunnel, now mono.Time) {
 			}
 		}).Set(now.Add(watchWait / 3))
 	}
-	w.open = true
 }
