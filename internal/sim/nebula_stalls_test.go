@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -198,5 +199,12 @@ func TestBusyNebulaIsCalledAfterBothWerePaused(t *testing.T) {
 		}
 		s.run(45*second + promise)
 		s.want(ours.Peer(nebula).Relay == hub.Addr, "our host has ended its tunnel, and made no other")
+	})
+}
+
+func TestTransferUnderARateCapResumesInTimeAfterAnOutage(t *testing.T) {
+	eachPair(t, func(s scene, ours, peer *sim.Host) {
+		ours.Config.Listen.RateCaps = []config.RateCap{{Rate: 1e9, Ranges: []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}}}
+		s.check(s.overdueAfterAnOutage(ours, peer, 7*second+s.upTo(3*second)))
 	})
 }

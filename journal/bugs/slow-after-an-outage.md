@@ -67,3 +67,6 @@ Each outbound packet costs one more atomic load. A sender behind a gateway gains
 
 **Tests.** `TestTransferResumesInTimeAfterALongerOutage` waited for a retry to be 2.6 s old, which none now is. It cuts for 9 s to 6 minutes instead. `TestTransferResumesInTimeAfterAnOutageOfOneDirection` and
 `TestOnlyALateRetryToASuspectPeerDrawsAnError` are new. The simulated TCP had to be taught the rule, so `TestOutageLeavesTCPAShortTimeout` checks it on the real kernel, over IPv4 and IPv6.
+
+**A gap in that fix,** found by a tester (a model): `t-core-idle-rate-cap-brings-back-tcp-stalls`. Under any rate cap, even an idle one, TCP still waited 4 s. Every packet then joins the cap's queue before the check, and skips it on its return as one that has waited.
+The check now also comes as a packet joins. `TestTransferUnderARateCapResumesInTimeAfterAnOutage` failed 57 runs of 200 before.
