@@ -49,6 +49,10 @@ const (
 	maxSilence = 800 * time.Millisecond
 	// afterPause is the most that one silence makes of the round trip. A failover then takes under 2 s.
 	afterPause = 350 * time.Millisecond
+	// crowdedGap spaces the last rounds of a narrow search, if many hosts seek the peer.
+	crowdedGap = 2500 * time.Millisecond
+	// longSilence leaves half of the promise for the move.
+	longSilence = 1500 * time.Millisecond
 	// probeOnlyTime is the longest that a search only probes at a peer which has never answered that.
 	probeOnlyTime = 500 * time.Millisecond
 )

@@ -22,6 +22,8 @@ type gaps struct {
 	last        plane.Counters
 	tests, lost uint64
 	read        mono.Time
+	// lastMissed is when one last had a gap, of any kind of datagram.
+	lastMissed mono.Time
 	// These are fading sums of the peer's datagrams and of our tests.
 	came, missed, asked, unanswered float64
 
@@ -60,6 +62,9 @@ func (w *Monitor) read(v View, now mono.Time) mono.Time {
 	g, l, pr := &w.gaps, &w.load, &w.prober
 	if span := now.Sub(g.read); span >= Interval*3/4 { // which routine tests are apart at least
 		came, missed := float64(v.Came-g.last.Came), float64(max(0, int32(v.Lost-g.last.Lost)))
+		if missed > 0 {
+			g.lastMissed = now
+		}
 		lost := max(g.lost, pr.lost+uint64(max(0, w.tests.unanswered-1)))
 		data := missed - float64(lost-g.lost) // a test that went unanswered may account for a gap
 		unfair := !g.moved && data > 2+pr.ledger.Tolerance()*(came+data)
@@ -74,6 +79,8 @@ func (w *Monitor) read(v View, now mono.Time) mono.Time {
 		}
 		if unfair = unfair && !l.fills(&w.current.RTT, now); unfair {
 			w.current.SuspectLoss(min(1, 4*data/(came+data)))
+		} else if offered > 0 && w.light() && !w.strained(now) { // too little comes for one reading to show more
+			w.current.SuspectLoss(1)
 		}
 		w.readLengths(v, int(data), unfair, now)
 		fade := 1 - path.Gain(span, memory/2)
@@ -165,6 +172,9 @@ func (g *gaps) vet(pr *prober, now mono.Time) {
 		g.vetting = vetting{}
 	}
 }
+
+// backLoses reports whether the peer's counter has just had a gap.
+func (g *gaps) backLoses(now mono.Time) bool { return now.Sub(g.lastMissed) < lightInterval }
 
 func (g *gaps) lossless(now mono.Time) bool { return g.lastGap == 0 || now.Sub(g.lastGap) > memory }
 

@@ -107,10 +107,19 @@ func (w *Monitor) view(v View, now mono.Time) path.View {
 	rtt := &w.current.RTT
 	breadth, patience := path.Wide, rtt.PTO()
 	// Silence on every path is more likely an overload, of this host or the peer. Little data is not worth adding to that.
-	if w.light() && !v.DeadPaths && now.Sub(w.unloaded) > memory || v.Crowded {
+	switch {
+	case v.Crowded:
 		breadth, patience = path.Sparing, w.timeout()
-	} else if w.light() && v.ManySilent {
+	case w.wary(v, now):
+		if breadth, patience = path.Sparing, w.timeout(); w.vanished(v, now) {
+			breadth = path.Light
+		} else if w.manager.Failover().Exhausted() && now.Sub(w.crowded) < memory {
+			patience = crowdedGap
+		}
+	case w.light() && v.ManySilent:
 		breadth = path.Steady
+	case w.timeout() >= longSilence: // the wait for a deep queue has left little time
+		patience = minSilence
 	}
 	return path.View{
 		Source: source{w, v}, Budget: v.Budget, Lanes: []*path.Path{w.current}, Breadth: breadth, Migrating: w.migrating(v, now),
@@ -118,6 +127,17 @@ func (w *Monitor) view(v View, now mono.Time) path.View {
 		Guessed: w.narrowBack(now) && now.Sub(w.gaps.lastLong) > memory || rtt.Latest-rtt.Min >= standingQueue, // a narrow path has no queue
 		Size:    max(v.Longest, wire.Overhead), Passed: mono.Never, Spoke: max(v.DataSpoke, v.DataHeard), Costlier: source{w, v}.costlier,
 	}
+}
+
+// wary reports whether the tunnel carries little, and nothing shows that a silence is not the peer's overload.
+func (w *Monitor) wary(v View, now mono.Time) bool {
+	return w.light() && !v.DeadPaths && now.Sub(w.unloaded) > memory
+}
+
+// vanished reports whether the peer has gone wholly silent, and gave no sign of an overload before. That would let something through.
+func (w *Monitor) vanished(v View, now mono.Time) bool {
+	s := w.manager.Failover()
+	return s.Rounds > 0 && w.manager.SilentSince(s.Began) && v.DataHeard < s.Began && !w.strained(now) && now.Sub(w.crowded) > memory
 }
 
 func (s source) costlier(p *path.Path) bool { return s.Cost(p.Route) > s.Cost(s.current.Route) }
@@ -161,10 +181,13 @@ func (w *Monitor) encode(v View, a path.Action, now mono.Time) {
 	stranger := size > 0 && (p.Route.Addr != own.Addr || p.Route.Local != own.Local || p.Route.Link != own.Link)
 	// A test would draw the peer to a backup whose run may yet lose a probe.
 	unproved := stranger && w.failed(path.Lossy, now) && source{w, v}.costlier(p)
+	// Each test may draw the peer away, so one will do while probes may yet be answered.
+	drawing := a.Kind == path.Seek && w.migrating(v, now) &&
+		(pr.roamed != now || !v.AcceptsRecvErrors || !w.wary(v, now) || !w.manager.Failover().Overdue())
 	switch {
 	case p == w.current && (size == 0 || !w.probesWork(v)):
 		w.ask(v, now)
-	case a.Kind == path.Seek && w.migrating(v, now), stranger && (size == wire.Overhead && !unproved || !w.probesWork(v)):
+	case drawing, stranger && (size == wire.Overhead && !unproved || !w.probesWork(v)):
 		w.do(pr.testElsewhere(p, now))
 	case stranger:
 		w.do(pr.probeBeforeTest(p, size, now))

@@ -109,8 +109,8 @@ type Monitor struct {
 	lastCopy time.Duration
 	// excused says that lost tests are now no evidence against the path.
 	excused bool
-	// unloaded is when the peer was last known not to be overloaded, or 0.
-	unloaded mono.Time
+	// unloaded is when the peer was last known not to be overloaded, and crowded when many hosts last sought it, or 0.
+	unloaded, crowded mono.Time
 
 	manager  path.Manager
 	prober   prober
@@ -138,7 +138,7 @@ func NewMonitor(record *path.Record, route plane.Path, rtt time.Duration, prefix
 
 // Waited notes the whole time of a handshake that had to be repeated, whose round trip may therefore be far too short (Karn's algorithm).
 func (w *Monitor) Waited(d time.Duration, now mono.Time) {
-	w.lastCopy, w.current.RTT = w.current.RTT.Latest, path.Guess(min(d, 2*path.MaxPTO))
+	w.lastCopy, w.current.RTT = w.current.RTT.Latest, path.Guess(min(d, afterPause))
 	w.manager.Waited(d, now)
 }
 
@@ -225,6 +225,9 @@ func (w *Monitor) Need() { w.tests.needed = true }
 // NotOverloaded says that the peer has just answered on another path, or that few others miss it. Its silence then earns a wide search.
 func (w *Monitor) NotOverloaded(now mono.Time) { w.unloaded, w.manager.Busy = now, 0 }
 
+// Crowded says that many hosts seek the peer, as they would if it were overloaded.
+func (w *Monitor) Crowded(now mono.Time) { w.crowded = now }
+
 // Resume says that the tunnel's datagrams have been held back, so that the silence of late was our own.
 func (w *Monitor) Resume() {
 	w.forgetTests()
@@ -297,6 +300,7 @@ func (w *Monitor) ProbeAnswered(index wire.Index, budget *path.Budget, now mono.
 func (w *Monitor) Step(v View, now mono.Time) Plan {
 	w.actions = w.actions[:0]
 	w.discountPause()
+	w.discountDelay(v, now)
 	// Other tunnels have shown that the silence of many is due to dead paths. A trial for each would overload this host.
 	if w.current.Caution = caution; v.ManySilent && !v.Crowded && w.light() {
 		w.current.Caution = 0

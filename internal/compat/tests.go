@@ -35,7 +35,8 @@ type tests struct {
 // timeout returns how long a reply may take. Unlike the probe timeout, it outlasts a deep queue.
 func (w *Monitor) timeout() time.Duration {
 	rtt := &w.current.RTT
-	return max(rtt.PTO(), min(2*max(rtt.Smoothed, rtt.Latest)-rtt.Min, 3*path.MaxPTO))
+	trip := max(rtt.Smoothed, rtt.Latest)
+	return max(rtt.PTO(), min(2*trip-rtt.Min, max(longSilence, trip*5/4), 3*path.MaxPTO))
 }
 
 func silenceLimit(pto time.Duration) time.Duration { return min(max(2*pto, minSilence), maxSilence) }
@@ -60,7 +61,7 @@ func (w *Monitor) test(v View, now mono.Time) mono.Time {
 	case w.current.LossSuspected() && flowing(v, lightInterval, now):
 		// Where every path loses some, a verdict takes long, and seldom helps.
 		gap := suspectGap
-		if w.light() {
+		if w.light() && !w.gaps.backLoses(now) { // an overloaded peer loses what it is sent, and not what it sends
 			gap = time.Second / lightRate
 		}
 		if w.light() && v.ManySilent { // whose searches come first
@@ -128,6 +129,21 @@ func (w *Monitor) markSilent() {
 func (w *Monitor) discountPause() {
 	if rtt := &w.current.RTT; w.proven < w.tests.resumed {
 		rtt.Smoothed, rtt.Latest = min(rtt.Smoothed, afterPause), min(rtt.Latest, afterPause)
+	}
+}
+
+// discountDelay cuts the wait for a silent path once another has answered far sooner than it would. The peer is then
+// not slow, so a round trip that was guessed from the handshake is wrong, and no queue of the path's own is worth a longSilence.
+func (w *Monitor) discountDelay(v View, now mono.Time) {
+	t, rtt := &w.tests, &w.current.RTT
+	if !t.silent || rtt.Known && now.Sub(max(t.since, t.heard, v.DataHeard)) < longSilence {
+		return
+	}
+	for _, p := range w.manager.Tried() {
+		if prompt := p.RTT.Latest; p != w.current && p.Answered >= w.manager.Failover().Began && prompt < rtt.Smoothed/2 {
+			rtt.Smoothed, rtt.Latest, rtt.Variation = prompt, prompt, prompt/2
+			w.manager.Replied(prompt, now)
+		}
 	}
 }
 

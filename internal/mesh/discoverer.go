@@ -15,6 +15,9 @@ import (
 	"laneway/internal/wire"
 )
 
+// For missedNotices after its path has been repaired, a lighthouse's notice most likely repeats one that was lost.
+const missedNotices = time.Second
+
 // discoverer carries out what lighthouse.Discovery asks for.
 type discoverer struct {
 	hostmap.Env
@@ -39,6 +42,11 @@ func (d *discoverer) handle(t *hostmap.Tunnel, body []byte, now mono.Time) {
 		d.Out.Log.Info("Ignored a lighthouse message", "peer", t.Cert.Name, "error", err)
 	}
 	d.apply(out, now)
+	if now.Sub(d.nebulaPaths.Rescued(t)) < missedNotices {
+		for _, host := range out.Seekers {
+			d.punchEarly(now, d.discovery.Candidates(host)...)
+		}
+	}
 }
 
 func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
@@ -52,9 +60,7 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 	}
 	for _, host := range out.Learned {
 		d.dialer.Learned(host, out.Callers, now)
-		if out.Callers == wire.FewCallers {
-			d.nebulaPaths.FewCallers(d.Table.Primary(host), now)
-		}
+		d.nebulaPaths.Sought(d.Table.Primary(host), out.Callers, now)
 	}
 	for _, host := range out.Seekers {
 		d.sought(host, now)
@@ -83,12 +89,19 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 	}
 }
 
-// called takes a host's own word that it cannot reach this one. Its packets have left already, so the punch need not wait
-// for them. A punchy.delay above the default is taken to be for a NAT that needs the wait.
+// called takes a host's own word that it cannot reach this one.
 func (d *discoverer) called(host netip.Addr, from netip.AddrPort, now mono.Time) {
 	d.sought(host, now)
+	d.punchEarly(now, from)
+}
+
+// punchEarly is for a host whose packets have left already, so that the punch need not wait for them.
+// A punchy.delay above the default is taken to be for a NAT that needs the wait.
+func (d *discoverer) punchEarly(now mono.Time, remotes ...netip.AddrPort) {
 	if d.Self.Config.Punchy.Delay <= time.Second {
-		d.punch(from, now)
+		for _, remote := range remotes {
+			d.punch(remote, now)
+		}
 	}
 }
 

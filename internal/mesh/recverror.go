@@ -101,6 +101,7 @@ func (r *recvErrors) handle(h wire.Header, from plane.Path, now mono.Time) {
 	if old := r.dialer.Later(h, from, now); old != nil {
 		r.liveness.lanes.HeardLater(old.Tunnel, now)
 	}
+	r.dialer.ProbeAnswered(index, from, now)
 	r.nebulaPaths.ProbeAnswered(index, now)
 	r.prober.Answered(index, now)
 	r.closer.OnRecvError(index, now)

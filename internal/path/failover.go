@@ -96,7 +96,7 @@ func (m *Manager) failoverRound(lanes []int, round Round, silent bool) {
 	}
 	// Silence on every path is the peer's, and more probes would only add to its load.
 	alive := !m.SilentSince(search.Began) || m.Urged >= search.Began.Add(-m.base().RTT.PTO())
-	if search.Rounds > 1 && !alive || m.view.Breadth == Sparing || m.view.Breadth == Steady {
+	if search.Rounds > 1 && !alive || m.view.Breadth >= Sparing {
 		own, round.Others = 1, search.silentWidth(m.view.Breadth)
 		if m.view.Breadth == Shared && m.view.DeadPaths && search.Rounds <= wideRounds {
 			round.Others = search.silentWidth(Wide)

@@ -34,14 +34,16 @@ const (
 	Shared Breadth = iota
 	// Wide is for one that never does, while flows wait.
 	Wide
-	// Sparing is for little data, or a likely overload.
+	// Sparing is for a likely overload.
 	Sparing
+	// Light is for little data, and a peer that has answered nothing. With the tests, it comes to under 56 datagrams in 3 s.
+	Light
 	// Steady is for little data while many tunnels fail over at once, whose wide rounds would overload this host.
 	Steady
 )
 
 // silentWidths has the rounds of each Breadth. The last figure repeats. On a busy host the sixth round may leave too late for the promise.
-var silentWidths = [...][]int{Shared: {2, 4, 6, 10, 14, 6, 2}, Wide: {2, 4, 8, 16, 32, 64, 8}, Sparing: {2, 2, 2, 1}, Steady: {3, 3, 4, 8, 16, 8}}
+var silentWidths = [...][]int{Shared: {2, 4, 6, 10, 14, 6, 2}, Wide: {2, 4, 8, 16, 32, 64, 8}, Sparing: {2, 2, 2, 1}, Light: {2, 2, 2, 1, 6, 22, 8, 2}, Steady: {3, 3, 4, 8, 16, 8}}
 
 // silentWidth returns Round.Others of the latest round, for a peer that has shown no sign of life on any path.
 func (s *Search) silentWidth(b Breadth) int {

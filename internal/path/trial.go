@@ -33,9 +33,12 @@ func (m *Manager) awaitsTrial() bool {
 func (m *Manager) probeOnTrial() mono.Time {
 	t, p := &m.trial, m.base()
 	others := m.answering(0, m.probedSince[p])
-	switch {
-	case !m.onTrial() || len(others) == 0:
+	if !m.onTrial() || len(others) == 0 {
 		return mono.Never
+	}
+	// An answer that was late may have waited at the peer, which must then be sent less.
+	late := max(0, others[0].RTT.Latest-m.view.Slowest)
+	switch t.next = min(t.next, m.now.Add(max(m.view.Slowest, probeGap)+late)); { // the base may since have been given less time
 	case m.now < t.next:
 		return t.next
 	case t.probes >= maxBatches*batchLength:
@@ -46,8 +49,6 @@ func (m *Manager) probeOnTrial() mono.Time {
 		probe.Size = m.view.Size
 	}
 	m.do(probe)
-	// An answer that was late may have waited at the peer, which must then be sent less.
-	late := max(0, others[0].RTT.Latest-m.view.Slowest)
 	if t.probes++; t.probes%batchLength == 0 {
 		// Only a later probe's answer shows that the batch is lost, and the search may find no second path that gives one.
 		// The first batch goes without, as an overloaded peer can drop all of it.

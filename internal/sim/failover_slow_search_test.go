@@ -36,6 +36,16 @@ func TestPathsThatDieJustAfterNebulasSlowHandshakeAreLeft(t *testing.T) {
 	})
 }
 
+// The first answer from another port shows that the handshake's time was no round trip.
+func TestOnePathThatDiesBeforeASlowNebulaAnswersATestIsLeft(t *testing.T) {
+	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+		flow := s.meetSlowNebula(ours, nebula)
+		s.Net.Tap = func(d sim.Datagram) bool { return d.From != ours.Listen() }
+		s.run(2 * promise)
+		s.stallsAtMost(2*second, []*sim.Flow{flow})
+	})
+}
+
 // Until then the Nebula is taken to be busy, and is tried on a port or two every 700 ms.
 func TestPathsThatDieBeforeASlowNebulaAnswersATestAreLeft(t *testing.T) {
 	withPair(t, true, func(s scene, ours, nebula *sim.Host) {

@@ -44,24 +44,33 @@ func TestIdleNebulaInANATIsNotProbed(t *testing.T) {
 	})
 }
 
-// One port in 16 works, and the narrow search tries 11 in time.
+// overdueWhereFewPortsWork has light traffic meet a fault that spares one port in so many.
+func (s scene) overdueWhereFewPortsWork(ours, nebula *sim.Host, ports int) error {
+	s.introduce(ours, nebula)
+	flow := s.AddFlow(ours, nebula, 200*ms, 100)
+	s.run(3 * second)
+	order := map[uint16]int{}
+	s.Net.Tap = func(d sim.Datagram) bool {
+		if d.From.Addr() != ours.Public || d.To.Addr() != nebula.Public {
+			return true
+		} else if order[d.From.Port()] == 0 {
+			order[d.From.Port()] = len(order) + 1
+		}
+		return order[d.From.Port()]%ports == 0
+	}
+	s.run(2 * promise)
+	return overdue(flow)
+}
+
+func TestLightTrafficToANebulaThatHasVanishedIsSearchedFor(t *testing.T) {
+	withPair(t, true, func(s scene, ours, nebula *sim.Host) { s.check(s.overdueWhereFewPortsWork(ours, nebula, 32)) })
+}
+
+// With no word from a lighthouse, the search tries 35 ports in time.
 func TestLightTrafficToANebulaThatNobodyElseMissesIsSearchedForWidely(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		ours, nebula, _ := s.behindNATs(sim.NoNAT, sim.NoNAT)
 		nebula.Nebula = true
-		s.introduce(ours, nebula)
-		flow := s.AddFlow(ours, nebula, 200*ms, 100)
-		s.run(3 * second)
-		order := map[uint16]int{}
-		s.Net.Tap = func(d sim.Datagram) bool {
-			if d.From.Addr() != ours.Public || d.To.Addr() != nebula.Public {
-				return true
-			} else if order[d.From.Port()] == 0 {
-				order[d.From.Port()] = len(order) + 1
-			}
-			return order[d.From.Port()]%16 == 0
-		}
-		s.run(2 * promise)
-		s.check(overdue(flow))
+		s.check(s.overdueWhereFewPortsWork(ours, nebula, 48))
 	})
 }

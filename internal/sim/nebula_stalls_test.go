@@ -97,22 +97,38 @@ func TestTransfersOnAFullPathToNebulaDoNotStall(t *testing.T) {
 }
 
 // A light stream gives little evidence, and one move in eight leaves the way back on the same path.
+// lateToLeaveLossyPaths returns how many of some faults a stream from a Nebula has not left in time.
+func (s scene) lateToLeaveLossyPaths(ours, nebula *sim.Host, gap time.Duration, faults int) (late int, flow *sim.Flow) {
+	s.introduce(ours, nebula)
+	flow = s.AddFlow(nebula, ours, gap, 200)
+	for range faults {
+		s.run(10 * second)
+		lossy := flow.Link
+		s.Net.Links[lossy].Loss = 0.3
+		if s.run(promise); flow.Link == lossy {
+			late++
+		}
+		s.Net.Links[lossy].Loss = 0
+	}
+	return late, flow
+}
+
+// Loss is chance, so about one fault in 1,000 shows too late.
 func TestStreamFromNebulaLeavesEachLossyPathInTime(t *testing.T) {
 	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
-		s.introduce(ours, nebula)
-		flow := s.AddFlow(nebula, ours, 200*ms, 200)
-		var symptom error
-		for range 10 {
-			s.run(10 * second)
-			lossy := flow.Link
-			s.Net.Links[lossy].Loss = 0.3
-			if s.run(promise); flow.Link == lossy {
-				symptom = fmt.Errorf("at %v the stream had been on a lossy path for %v", s.Elapsed(), promise)
-			}
-			s.Net.Links[lossy].Loss = 0
-		}
+		late, flow := s.lateToLeaveLossyPaths(ours, nebula, 200*ms, 50)
 		s.check(overdue(flow))
-		knownbug.Sometimes(s, "nebula-stays-on-a-degraded-path", symptom)
+		s.want(late <= 1, "%d faults were not left in time", late)
+	})
+}
+
+func TestTrickleFromNebulaLeavesEachLossyPathInTime(t *testing.T) {
+	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+		var symptom error
+		if late, _ := s.lateToLeaveLossyPaths(ours, nebula, second, 50); late > 0 {
+			symptom = fmt.Errorf("%d faults were not left in time", late)
+		}
+		knownbug.Always(s, "nebula-stays-on-a-degraded-path", symptom)
 	})
 }
 
@@ -163,21 +179,39 @@ func TestPathThatDiesAsNebulaWakesIsLeft(t *testing.T) {
 	}
 }
 
+// overdueAfterADeepQueue has some paths die once each way to a Nebula has come to take so long.
+func (s scene) overdueAfterADeepQueue(ours, nebula *sim.Host, depth time.Duration, kill func()) error {
+	s.introduce(ours, nebula)
+	flow := s.AddFlow(ours, nebula, 5*ms, 1200)
+	for queue := ms; queue < depth; queue += 10 * ms {
+		s.Net.SetAll(sim.Link{Delay: queue})
+		s.run(200 * ms)
+	}
+	s.check(overdue(flow))
+	s.Net.SetAll(sim.Link{Delay: ms})
+	kill()
+	later := s.AddFlow(ours, nebula, 5*ms, 100)
+	s.run(2 * promise)
+	return overdue(later)
+}
+
 func TestPathToNebulaThatDiesWithADeepQueueIsLeft(t *testing.T) {
+	for _, depth := range []time.Duration{500 * ms, 800 * ms} {
+		t.Run(fmt.Sprint(depth), func(t *testing.T) {
+			withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+				s.check(s.overdueAfterADeepQueue(ours, nebula, depth, func() {
+					out, _ := s.links(ours, nebula)
+					out.Dead = true
+				}))
+			})
+		})
+	}
+}
+
+func TestManyPathsToNebulaThatDieWithADeepQueueAreLeft(t *testing.T) {
 	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
-		s.introduce(ours, nebula)
-		flow := s.AddFlow(ours, nebula, 5*ms, 1200)
-		for queue := ms; queue < 800*ms; queue += 10 * ms {
-			s.Net.SetAll(sim.Link{Delay: queue})
-			s.run(200 * ms)
-		}
-		s.check(overdue(flow))
-		s.Net.SetAll(sim.Link{Delay: ms})
-		out, _ := s.links(ours, nebula)
-		out.Dead = true
-		later := s.AddFlow(ours, nebula, 5*ms, 100)
-		s.run(2 * promise)
-		knownbug.Sometimes(s, "pause-passes-for-a-round-trip", overdue(later))
+		symptom := s.overdueAfterADeepQueue(ours, nebula, 800*ms, func() { s.killAllButOne(ours, nebula) })
+		knownbug.Sometimes(s, "pause-passes-for-a-round-trip", symptom)
 	})
 }
 

@@ -27,4 +27,18 @@ Widening those calls was rejected, by reading: when a site restarts, each of 900
 
 **Tests.** `TestCalmFirstContactPassesDeadPaths` and `TestSlowNebulaHubHearsNoMoreFromUsThanFromNebulas`.
 
-**Still open.** `TestFirstContactByANebulaLighthousePassesDeadPaths` shows what is left, as an expected failure.
+## Fixed for a Nebula lighthouse
+
+"Any change to the number of copies makes one of the two worse" holds only for copies of message 1. A probe costs Nebula no key exchange. So a calm caller now sends probes in the wide rounds, and message 1 follows by the first port that is answered (`dial/probes.go`).
+
+| Dead paths of eight, each direction hashed apart | 3 | 4 | 6 | 7 |
+|---|---|---|---|---|
+| First contacts with a Nebula over 3 s, of 100 simulated | 5 | 22 | 67 | 93 |
+| With one index for all probes, which a Laneway answers once in 20 ms, and so does the simulated Nebula | 1 | 4 | 31 | 77 |
+| With one for each port | 0 | 0 | 5 | 39 |
+
+**Cost.** A host that is silent for 2.5 s is sent 59 probes by each such caller.
+
+**Test.** `TestFirstContactByANebulaLighthousePassesDeadPaths`.
+
+**Still open.** 65 ports often miss one in 64, and a peer that sends no recv_errors is not helped. `TestFirstContactByANebulaLighthouseFindsTheLastPath` is an expected failure.

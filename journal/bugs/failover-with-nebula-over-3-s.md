@@ -34,3 +34,28 @@ The rounds are now 2 and 3. They rest while anything else awaits an answer, and 
 
 "A paused peer and dead paths look the same" holds only for one caller. All who miss a hub ask a lighthouse for it, and [that says if they are few](callers-and-slow-hubs.md). The search is then wide.
 `TestLightTrafficToANebulaThatNobodyElseMissesIsSearchedForWidely` shows it. With a Nebula lighthouse, or none, the bug stays open.
+
+## Mostly fixed for any lighthouse: light traffic
+
+The choice had been between 9 ports and 126. But an overload lets something through, and a paused hub may be sent 56 datagrams. So a peer that has answered nothing, sent no data and lost no test before is now tried on 2, 2, 2, 1, 6 and 22 ports (`path.Light`), unless a lighthouse reports a crowd.
+Only one of a round is a test. The rest are probes, which do not make it roam.
+
+| Dead paths of eight, each direction hashed apart | 3 | 4 | 6 | 7 |
+|---|---|---|---|---|
+| Over 3 s, of 200 simulated faults at 1 and 5 datagrams a second | 3 | 8 | 88 | 178 |
+| Now | 0 | 0 | 10 | 96 |
+
+An overflowing hub heard 11,600 tests and probes before, and may hear 12,500. Each version was measured on it:
+
+| Version | It hears |
+|---|---|
+| Wider rounds for every light caller | 17,700 |
+| Not if a test has been lost, a probe answered or a crowd reported | 16,000 |
+| Nor if its data still arrives. Many callers lost every probe there, and still had their pings answered | 12,500 |
+| The fourth round as narrow as before | 11,900 |
+| Also fewer tests on the path in use, which was undone: their answers are what ends a search | 12,200 |
+| The last rounds 2.5 s apart in a crowd | 11,200 |
+
+**Cost.** A paused hub hears 34 datagrams from each caller, where it heard 32, and up to 56 with no Laneway lighthouse.
+
+**Test.** `TestLightTrafficToANebulaThatHasVanishedIsSearchedFor`. The test with a lighthouse now spares one port in 48, as one in 16 no longer needs it.

@@ -16,4 +16,7 @@ A sender does the same when its path to an idle peer has died. A first version d
 
 **Test.** `TestLighthousesNoticeLeavesADeadPath`, in `internal/sim`, stalled for 6.7 to 6.9 s before.
 
-**Still open.** `TestNebulaLighthousesNoticeLeavesADeadPath` shows what is left, as an expected failure.
+**Fixed for a Nebula lighthouse.** [The watch](failover-with-nebula-over-3-s.md#fixed-nebula-speaks-first) mends its path within 2 s, and the caller asks again. But `punchy.delay` then took 91 calls of 100 past 3 s.
+A notice that comes within a second of that repair most likely repeats a lost one, so it is now punched for at once. None of 200 is late (`TestNebulaLighthousesNoticeLeavesADeadPath`).
+
+**Still open** if the caller is a Nebula too. It does not ask again until its call has timed out, and nothing tells us who called. `TestNoticeOfANebulaCallerLeavesADeadPath` is an expected failure.

@@ -18,5 +18,15 @@ The search then began after 2.1 s, and gave the old path another 2.1 s to answer
 - Discounting the pause where the search uses tests. That hub then heard 50 datagrams from each caller, and may hear 40.
 - Counting any new start of the search as a second silence. A late answer can restart it within the first.
 
-**What is left.** A round trip of over 0.7 s still makes a failover outlast 3 s, and one of over a second can repeat the search. That takes a real queue, a pause on top of a round trip of 350 ms, or a tunnel whose probes have never been answered.
-`TestPathToNebulaThatDiesWithADeepQueueIsLeft` is an expected failure, and so is such a stall of under 5 s in `TestPromisesHoldInChaos`.
+## Fixed: a real queue
+
+A round trip of 1 s made 63 failovers of 100 outlast 3 s, and one of 1.6 s all of them. Now a reply is awaited for 1.5 s at most, or a quarter more than the round trip. After 1.5 s of silence, a prompt answer on another path ends the wait for the old one (`discountDelay`).
+The first attempt above failed because it went by time alone: a paused hub's other paths answer late too.
+That left 5 of 100, whose trial had set its timer before the cut, and now reads it again. `TestPathToNebulaThatDiesWithADeepQueueIsLeft` holds it.
+A first version moved saturated tunnels ten times a minute, as their own queue can drop every test for that long. So data that arrives keeps the wait.
+
+**Cost.** A path whose queue passes no test for 1.5 s is left, and its stragglers are lost. One-way UDP that overfills a queue of 0.8 s now moves seven times a minute, where it moved once.
+Neither sparing a load that fills its path nor waiting 2.2 s changed that, and each made some failovers late again.
+
+**What is left.** Such a queue leaves little time to pass many dead paths, and a tunnel whose probes have never been answered is not helped.
+`TestManyPathsToNebulaThatDieWithADeepQueueAreLeft` is an expected failure, and so is such a stall of under 5 s in `TestPromisesHoldInChaos`.

@@ -12,3 +12,6 @@ And one answered test moved the tunnel from a sound backup to one that lost 10%,
 **Left to try.** A proof of a link that needs no recv_error and does not make the peer roam. None is known.
 
 **Test.** `TestABetterBackupIsTakenThoughNoProbeIsAnswered` (package compat) is an expected failure.
+
+**An idea, not built.** By reading, Nebula answers a repeated message 1 with its stored message 2, to where the copy came from, and does not roam. That is such a proof, but each costs it a key exchange, it exists only if we called, and a run needs over 100.
+It would also serve [a lossy link](lossy-link-is-not-left.md). Neither page's dropped cure was restored: one loses data, and the other uses a backup link for no gain.

@@ -44,3 +44,6 @@ No cap ends the loss, and each that halves it slows the failover of a host with 
 The wrong guess was that probes are nearly all of it. With almost none the socket still overflows, so the data and our other messages fill it alone.
 
 **Test.** `TestUntunedNebulaLosesNothingInAPause`, in `e2e`, is an expected failure. So is `TestMoreCallersFitASilentNebulaRelaysSocket`, in `internal/sim`.
+
+**Considered, and not built: holding the data at the gate** while a search goes unanswered, so that only probes overflow. A dead way back looks the same, and there a one-way stream that now flows on would stall until the search ends.
+TCP's held retries would also teach it a round trip of seconds. That trades the promise for dead paths against a pause of an untuned peer.

@@ -40,3 +40,15 @@ Both the busy time and the handshake's round trip hold the search back. None of 
 | Start from 100 ms, with no busy time | 3 | 2,415 |
 
 The last mends a rare coincidence by adding 28% to [the load on every slow hub](callers-and-slow-hubs.md), which is the commoner bug.
+
+## Fixed for a few dead paths
+
+Those attempts looked only at seven dead paths. One dead path also missed the 3 s, in 14 seeds of 100, as the old path was given 2.1 s more after another had answered in 1 ms.
+A prompt answer elsewhere now replaces a guessed round trip and ends the busy time (`discountDelay`), and the guess is at most 350 ms. A slow hub hears no more than before.
+
+| Dead paths of eight | 1 | 4 | 7 |
+|---|---|---|---|
+| Over 3 s, of 100 seeds | 14 | 48 | 86 |
+| Now | 0 | 7 | 78 |
+
+`TestOnePathThatDiesBeforeASlowNebulaAnswersATestIsLeft` holds it. The cure with no busy time was again not kept: its 28% is more than `TestSlowNebulaHubIsSentFewTests` allows.

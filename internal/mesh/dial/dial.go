@@ -104,7 +104,8 @@ type retryPolicy struct {
 	// callers is the last that a lighthouse has said of the host.
 	callers wire.Callers
 	// pooled says that a copy has left from a pool port.
-	pooled bool
+	pooled  bool
+	probing probing
 }
 
 // prepared reports whether the dial has a message 1.

@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
+	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
@@ -42,15 +43,20 @@ func (d *Dialer) sendFromAltPorts(dl *Dial, priority path.Priority, now mono.Tim
 	if dl.rounds == 0 {
 		d.silent++
 	}
-	n := 1
+	n, probes := 1, 0
 	if dl.rounds < len(schedule) && !dl.retry.resumed { // the path may have died in so long a wait
 		n = schedule[dl.rounds]
 	}
 	if dl.rounds++; dl.sparesCrowd() && now.Sub(dl.sent) < crowdGap {
 		return
 	}
-	if dl.retry.crowded = dl.retry.crowded || d.silent > crowdDials; dl.retry.crowded || dl.sparesCrowd() || !dl.unexplained() && d.calm(dl.began, now) {
+	if dl.retry.crowded = dl.retry.crowded || d.silent > crowdDials; dl.retry.crowded || dl.sparesCrowd() {
 		n = min(n, 1)
+	} else if n > 1 && !dl.unexplained() && d.calm(dl.began, now) {
+		n, probes = 1, n-1
+	}
+	if port := dl.retry.probing.port; port != 0 {
+		d.sendFromPort(dl, port, priority, now)
 	}
 	// A sheltered peer opens its NAT only to the ports that a lighthouse has named. In a crowd they take every other turn.
 	if seen := d.SeenPorts(); n > 0 && len(seen) > 0 && (!dl.retry.crowded || dl.rounds%2 == 0) {
@@ -59,6 +65,7 @@ func (d *Dialer) sendFromAltPorts(dl *Dial, priority path.Priority, now mono.Tim
 		}
 	}
 	d.sendFromPool(dl, n, priority, now)
+	d.probeFromPool(dl, probes, priority, now)
 }
 
 // SeenPorts returns the pool ports that lighthouses see this host at, and so hand out.
@@ -73,9 +80,19 @@ func (d *Dialer) SeenPorts() (ports []int) {
 
 // sendFromPool sends message 1 from the next n pool ports.
 func (d *Dialer) sendFromPool(dl *Dial, n int, priority path.Priority, now mono.Time) {
+	d.byPool(dl, n, priority, func(route plane.Path) { d.send(dl, route, now) }, now)
+}
+
+// sendFromPort sends it from one.
+func (d *Dialer) sendFromPort(dl *Dial, port int, priority path.Priority, now mono.Time) {
+	d.byPort(dl, port, priority, func(route plane.Path) { d.send(dl, route, now) }, now)
+}
+
+// byPool is byPort for the next n pool ports.
+func (d *Dialer) byPool(dl *Dial, n int, priority path.Priority, send func(plane.Path), now mono.Time) {
 	for range min(n, len(d.Self.Ports)-1) {
 		pool := dl.pool
-		if !d.sendFromPort(dl, pool.NextPooled(len(d.Self.Ports)), priority, now) {
+		if !d.byPort(dl, pool.NextPooled(len(d.Self.Ports)), priority, send, now) {
 			return
 		}
 		dl.pool = pool
@@ -83,8 +100,8 @@ func (d *Dialer) sendFromPool(dl *Dial, n int, priority path.Priority, now mono.
 	}
 }
 
-// sendFromPort sends message 1 to the addresses that it was last sent to, and reports whether the budget allowed that.
-func (d *Dialer) sendFromPort(dl *Dial, port int, priority path.Priority, now mono.Time) bool {
+// byPort calls send with a port's route to each address that message 1 was last sent to, and reports whether the budget allowed that.
+func (d *Dialer) byPort(dl *Dial, port int, priority path.Priority, send func(plane.Path), now mono.Time) bool {
 	remotes := dl.tried[:min(len(dl.tried), altPortRemotes)]
 	if !d.Budget.Spend(priority, len(remotes), 0, now) {
 		return false
@@ -93,7 +110,7 @@ func (d *Dialer) sendFromPort(dl *Dial, port int, priority path.Priority, now mo
 		if routes := d.Self.Routes(remote, dl.attempts); len(routes) > 0 {
 			route := routes[port%len(routes)]
 			route.Port = port
-			d.send(dl, route, now)
+			send(route)
 		}
 	}
 	return true

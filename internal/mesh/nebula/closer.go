@@ -205,7 +205,7 @@ func (c *Closer) round(d *dueCloses, now mono.Time) {
 			c.send(due, primary, now)
 		}
 		if len(d.requests) > 0 {
-			sendProbe(c.Env, primary.Path(), d.probe, wire.Overhead, now)
+			c.SendProbe(primary.Path(), d.probe, wire.Overhead, now)
 			c.Out.Test(primary, now)
 		}
 		d.timer.Set(now.Add(primary.RoundTrip() + hostmap.QuickGap<<min(d.rounds, closeRounds)))

@@ -8,6 +8,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
+	"laneway/internal/wire"
 )
 
 // What a tunnel's monitor has found out, for the machines that follow a peer or choose a route.
@@ -28,6 +29,9 @@ func (n *Paths) Expects(t *hostmap.Tunnel, from plane.Path, now mono.Time) bool 
 // Preferred returns the path that a monitored tunnel goes back to after a failover.
 func (n *Paths) Preferred(t *hostmap.Tunnel) plane.Path { return pathStateOf(t).monitor.Preferred() }
 
+// Rescued returns when a tunnel last left a dead path, or 0.
+func (n *Paths) Rescued(t *hostmap.Tunnel) mono.Time { return pathStateOf(t).rescued }
+
 // Loss returns what has been measured of a tunnel's loss.
 func (n *Paths) Loss(t *hostmap.Tunnel, now mono.Time) (loss compat.Loss) {
 	if n.Monitors(t) {
@@ -47,16 +51,22 @@ func (n *Paths) SharesPath(primary *hostmap.Tunnel, arrival plane.Path, now mono
 	return (leftPort || monitor.IsAlias(arrival.Addr)) && !monitor.Silent()
 }
 
-// FewCallers takes a lighthouse's word that few hosts seek the peer of a primary, which may be nil. All would, if it were overloaded.
-func (n *Paths) FewCallers(t *hostmap.Tunnel, now mono.Time) {
-	if n.Monitors(t) && pathStateOf(t).monitor.Silent() && !n.mesh.BehindNAT(t) && !n.mesh.HasEntries(t) {
-		pathStateOf(t).monitor.NotOverloaded(now)
+// Sought takes a lighthouse's word of how many hosts seek the peer of a primary, which may be nil. All would, if it were overloaded.
+func (n *Paths) Sought(t *hostmap.Tunnel, by wire.Callers, now mono.Time) {
+	if !n.Monitors(t) {
+		return
+	}
+	switch monitor := pathStateOf(t).monitor; {
+	case by == wire.ManyCallers:
+		monitor.Crowded(now)
+	case by == wire.FewCallers && monitor.Silent() && !n.mesh.BehindNAT(t) && !n.mesh.HasEntries(t):
+		monitor.NotOverloaded(now)
 	}
 }
 
 // openNAT has a peer open its NAT or firewall, if that may be what keeps the monitor's search out. Its addresses need not show one.
 func (n *Paths) openNAT(t *hostmap.Tunnel, now mono.Time) {
-	if monitor := pathStateOf(t).monitor; monitor != nil && monitor.ShutOut(now) && (!probingOf(t).watch.isOpen(t) || n.mesh.BehindNAT(t)) {
+	if monitor := pathStateOf(t).monitor; monitor != nil && monitor.ShutOut(now) && (!isOpen(t) || n.mesh.BehindNAT(t)) {
 		n.mesh.AskToOpen(t, monitor.Opening(len(n.Self.Ports), now), now)
 	}
 }

@@ -41,6 +41,8 @@ type pathState struct {
 	wasPrimary bool
 	// forced says that its last move was, and that its path has not been proved since. skipped says that it has made such a move as a spare.
 	forced, skipped bool
+	// rescued is when it last left a dead path.
+	rescued mono.Time
 	// fenceLabel marks the tests that follow its replacement, and returnLabel, unless 0, one that is to prove Nebula's return to it.
 	fenceLabel, returnLabel wire.Label
 }
@@ -174,7 +176,7 @@ func (n *Paths) act(t *hostmap.Tunnel, a compat.Action, now mono.Time) {
 	case compat.Test:
 		n.test(t, a.Route, a.Label, now)
 	case compat.Probe:
-		sendProbe(n.Env, a.Route, a.Index, a.Size, now)
+		n.SendProbe(a.Route, a.Index, a.Size, now)
 	case compat.Drain:
 		n.Drain(t, now)
 	case compat.Move, compat.FailOver:
@@ -192,6 +194,7 @@ func (n *Paths) act(t *hostmap.Tunnel, a compat.Action, now mono.Time) {
 		n.Out.Count.PortMoves++
 		n.mesh.Moved(t, a.Route, cmp.Or(string(a.Fault), "the listen port works again"), now)
 		if a.Fault == path.Silent {
+			pathStateOf(t).rescued = now
 			n.PathFailed(now)
 		}
 	case compat.Overdue:

@@ -1,7 +1,6 @@
 package nebula
 
 import (
-	"encoding/binary"
 	"time"
 
 	"laneway/internal/mesh/hostmap"
@@ -94,7 +93,7 @@ func (p *Prober) Try(t *hostmap.Tunnel, routes []plane.Path, now mono.Time) {
 func (p *Prober) ask(t *hostmap.Tunnel, route plane.Path, answered func(mono.Time), now mono.Time) {
 	c, index := probingOf(t), hostmap.FreeIndex(p.Rand, func(i wire.Index) bool { return p.byIndex[i].tunnel == nil && i != t.RemoteIndex() })
 	p.byIndex[index], c.indexes = pathProbe{t, answered}, append(c.indexes, index)
-	sendProbe(p.Env, route, index, wire.Overhead, now)
+	p.SendProbe(route, index, wire.Overhead, now)
 }
 
 // AskElsewhere is ask on the tunnel's path from the pool's next port. An answer shows that a silent peer is running.
@@ -122,14 +121,4 @@ func (p *Prober) Answered(index wire.Index, now mono.Time) {
 		p.byIndex[index] = pathProbe{}
 		found.answered(now)
 	}
-}
-
-// sendProbe sends what looks like a sealed message for a tunnel that the peer has lost. Of
-// the types that may be long, lighthouse messages are the ones that no release acts on unread.
-func sendProbe(env hostmap.Env, route plane.Path, index wire.Index, size int, now mono.Time) {
-	datagram := wire.Header{Type: wire.TypeLighthouse, Index: index, Counter: wire.FirstCounter}.Append(make([]byte, 0, size+8))
-	for len(datagram) < size {
-		datagram = binary.BigEndian.AppendUint64(datagram, env.Rand.Uint64())
-	}
-	env.Plane.SendRaw(route, datagram[:size], now)
 }

@@ -20,8 +20,6 @@ const (
 	watchWait = 200 * time.Millisecond
 	// A peer that answers watchTrials probes, and none from other ports, is behind a NAT. It may be a phone, and is not watched.
 	watchTrials = 6
-	// openTrials probes from other ports find that out for a tunnel in use.
-	openTrials = 3
 	// A peer that is silent on every path gives no sign of its return. It is sent one probe in outageGap, and after longOutage in longOutageGap.
 	outageGap, longOutage, longOutageGap = 2500 * time.Millisecond, 10 * time.Minute, 12 * time.Second
 )
@@ -35,13 +33,19 @@ type watch struct {
 	// answered is when its own path last did. answers counts those, and missed the rounds since.
 	answered        mono.Time
 	answers, missed int
-	// open is the peer's address as of the last answer to a probe from another port. trials counts those sent while in use.
-	open   netip.AddrPort
+}
+
+// openness is what probes from other ports have shown of a peer.
+type openness struct {
+	// at is the peer's address as of the last answer. trials counts those sent while it was in use.
+	at     netip.AddrPort
 	trials int
 }
 
-// isOpen reports whether no NAT or firewall keeps our other ports from the peer.
-func (w *watch) isOpen(t *hostmap.Tunnel) bool { return w.open == t.Path().Addr }
+func opennessOf(t *hostmap.Tunnel) *openness { return hostmap.PeerStateOf[openness](t.Peer) }
+
+// isOpen reports whether no NAT or firewall keeps our other ports from a tunnel's peer.
+func isOpen(t *hostmap.Tunnel) bool { return opennessOf(t).at == t.Path().Addr }
 
 func (p *Prober) startWatch(t *hostmap.Tunnel, now mono.Time) {
 	if w := &probingOf(t).watch; t.Quirks().RoamsOnAnyPacket && len(p.Self.Ports) > 1 {
@@ -67,27 +71,27 @@ func (p *Prober) watch(t *hostmap.Tunnel, now mono.Time) mono.Time {
 	probed := !t.Relayed() && !monitor.Unproven() && p.Self.Config.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr())
 	switch {
 	case now.Sub(last) < gap:
-		if w.missed = 0; probed && !w.isOpen(t) && w.trials < openTrials && t.Flowing(gap, now) && p.watchElsewhere(t, path.Optimise, now) {
-			w.trials++
+		if w.missed = 0; probed && t.Flowing(gap, now) {
+			p.tryOpenness(t, now)
 		}
 		return last.Add(gap)
 	case asking || !probed:
 		w.missed = 0
 		return now.Add(gap / 2)
-	case !w.isOpen(t) && w.answers > watchTrials:
+	case !isOpen(t) && w.answers > watchTrials:
 		return mono.Never
 	}
 	defer p.trim(t, watchTrials)
 	if w.missed < len(watchRounds) {
 		others := watchRounds[w.missed]
-		if !w.isOpen(t) && w.answers > 0 {
+		if !isOpen(t) && w.answers > 0 {
 			others = max(others, 1)
 		}
 		p.watchOwn(t, now)
 		for range others {
 			p.watchElsewhere(t, path.Handshake, now)
 		}
-	} else if !w.isOpen(t) && w.missed%2 == 0 || !p.watchElsewhere(t, path.Optimise, now) { // its own path may have died meanwhile
+	} else if !isOpen(t) && w.missed%2 == 0 || !p.watchElsewhere(t, path.Optimise, now) { // its own path may have died meanwhile
 		p.watchOwn(t, now)
 	}
 	switch w.missed++; {
@@ -97,6 +101,13 @@ func (p *Prober) watch(t *hostmap.Tunnel, now mono.Time) mono.Time {
 		return now.Add(max(gap, outageGap))
 	}
 	return now.Add(max(gap, longOutageGap))
+}
+
+// tryOpenness finds out whether a peer in use would need a lighthouse's help to leave its path.
+func (p *Prober) tryOpenness(t *hostmap.Tunnel, now mono.Time) {
+	if o := opennessOf(t); !isOpen(t) && o.trials < watchTrials && len(p.Self.Config.Lighthouse.Hosts) > 0 && p.watchElsewhere(t, path.Optimise, now) {
+		o.trials++
+	}
 }
 
 func (p *Prober) watchOwn(t *hostmap.Tunnel, now mono.Time) {
@@ -123,7 +134,7 @@ func (p *Prober) watchElsewhere(t *hostmap.Tunnel, why path.Priority, now mono.T
 func (p *Prober) answeredElsewhere(t *hostmap.Tunnel, at netip.AddrPort, now mono.Time) {
 	w := &probingOf(t).watch
 	p.Budget.Answered(0)
-	switch w.open = at; {
+	switch opennessOf(t).at = at; {
 	case w.missed > len(watchRounds): // an outage has ended
 		w.missed = 1
 		w.timer.Set(now)
