@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/knownbug"
 	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
 )
 
 // The kernel files a router's "too big" under the route that it would choose, which is not the one in use.
@@ -32,6 +33,7 @@ func TestLongPacketsReachNebulaByABackupLink(t *testing.T) {
 			_ = pings() // which draws the ICMP
 			time.Sleep(routesApply)
 			knownbug.Always(t, "second-link-mtu", pings())
+			startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{Streams: 1, Bytes: 1 << 20}, traffic.UDPOptions{}).finish()
 		})
 	}
 }

@@ -61,7 +61,7 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 		if failure != nil || links.Stale() {
 			return true
 		}
-		p.edge.ports.SetNarrow(links.Narrow())
+		p.setNarrow(links.Narrow())
 		return false
 	}
 	nic.Watch(ctx, linkSettle, addressed, stale, func() {
@@ -86,9 +86,14 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 		if failure = cmp.Or(err, rulesErr); interfaces != nil && (links == nil || !links.Holds(interfaces, rules)) {
 			links = p.edge.judgeLinks(interfaces, rules, cfg)
 			_ = p.control.call(ctx, func(now mono.Time) { p.edge.links = links; p.mesh.SetLinks(links, now) })
-			p.edge.ports.SetNarrow(links.Narrow())
+			p.setNarrow(links.Narrow())
 		}
 	})
+}
+
+func (p *parts) setNarrow(pathMTUs map[netip.Addr]int) {
+	p.edge.ports.SetNarrow(pathMTUs)
+	p.plane.SetNarrow(pathMTUs)
 }
 
 func linkNames(interfaces []uplink.Interface) (names []string) {

@@ -1,6 +1,8 @@
 package plane
 
 import (
+	"net/netip"
+
 	"laneway/internal/packet"
 	"laneway/internal/wire"
 )
@@ -13,6 +15,8 @@ const (
 	NebulaMTU = maxNebulaDatagram - wire.Overhead
 	// NebulaRelayedMTU is the longest that it reads in a relay's frame, as the relay or as an end.
 	NebulaRelayedMTU = NebulaMTU - wire.Overhead
+	// outerV6 is the headers of IPv6 and UDP. No IPv6 sender goes below leastV6MTU.
+	outerV6, leastV6MTU = 48, 1280
 )
 
 func (t *Tunnel) nebulaMTU() int {
@@ -22,13 +26,35 @@ func (t *Tunnel) nebulaMTU() int {
 	return NebulaMTU
 }
 
-// tooLong drops a packet that t's peer cannot read and that may not be fragmented, tells its sender, and reports whether it has.
+// SetNarrow takes the path MTUs that the kernel has learnt. It applies none to datagrams that are held to a link, and no router fragments IPv6.
+func (p *Plane) SetNarrow(pathMTUs map[netip.Addr]int) { p.pathMTUs.Store(&pathMTUs) }
+
+// wholeMTU returns the longest that a packet which may not be fragmented can be.
+func (t *Tunnel) wholeMTU(info *packet.Info) int {
+	mtu, path := t.nebulaMTU(), t.path.Load()
+	// The kernel may have learnt it by another link, so only TCP is held to it, which loses nothing by that.
+	if path.Link == 0 || path.Relay != nil || !path.Addr.Addr().Is6() || info.Proto != packet.TCP {
+		return mtu
+	}
+	if learnt := t.plane.pathMTUs.Load(); learnt != nil {
+		if fits := (*learnt)[path.Addr.Addr()] - outerV6 - wire.Overhead; fits > 0 && (!info.V6 || fits >= leastV6MTU) {
+			return min(mtu, fits)
+		}
+	}
+	return mtu
+}
+
+// tooLong drops a packet that cannot reach t's peer whole and that may not be fragmented, tells its sender, and reports whether it has.
 func (o *Outbound) tooLong(it *item, t *Tunnel) bool {
-	if t.Laneway() || it.SegmentLen() <= t.nebulaMTU() || packet.MayFragment(it.Data, &it.Info) {
+	if t.Laneway() {
+		return false
+	}
+	mtu := t.wholeMTU(&it.Info)
+	if it.SegmentLen() <= mtu || packet.MayFragment(it.Data, &it.Info) {
 		return false
 	}
 	o.plane.drop(DropTooLong, it.Segments())
-	o.body = packet.AppendTooBig(o.body[:0], it.Data, &it.Info, t.nebulaMTU())
+	o.body = packet.AppendTooBig(o.body[:0], it.Data, &it.Info, mtu)
 	o.tellSender(o.body)
 	return true
 }

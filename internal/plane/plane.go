@@ -110,6 +110,7 @@ type Plane struct {
 	frameGuard *order.Guard
 	flowCounts flowcount.Samples
 	caps       atomic.Pointer[caps]
+	pathMTUs   atomic.Pointer[map[netip.Addr]int] // see SetNarrow
 
 	newHandler func() QueryHandler // nil but on a lighthouse
 	notices    replies.Waiting[*Tunnel]

@@ -26,7 +26,7 @@ const (
 
 // SetNarrow takes the destinations for which the kernel has learnt a path MTU. It files that under
 // the route that it would choose, so datagrams that are held to another link would go on being too long.
-func (p *Ports) SetNarrow(narrow map[netip.Addr]bool) { p.sendSockets.narrow.Store(&narrow) }
+func (p *Ports) SetNarrow(narrow map[netip.Addr]int) { p.sendSockets.narrow.Store(&narrow) }
 
 func (t GSOBatch) mayNotFit() bool { return cmp.Or(t.Segment, len(t.Data)) > fitsAnyPath }
 
@@ -36,7 +36,7 @@ func (o *sendSockets) fragmenting(r *Route, batches []GSOBatch) fragmenting {
 		return anyWay
 	case r.DontFragment:
 		return never
-	case r.Link != 0 && r.To.Addr().Is4() && narrow != nil && (*narrow)[r.To.Addr()]:
+	case r.Link != 0 && r.To.Addr().Is4() && narrow != nil && (*narrow)[r.To.Addr()] != 0:
 		return byRouters
 	}
 	return byPathMTU

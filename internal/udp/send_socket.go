@@ -72,7 +72,7 @@ type sendSockets struct {
 	// table has the listen port's rows, then one for each pool port. A row is indexed by family.
 	table [][2]atomic.Pointer[sendSocket]
 	// narrow is what SetNarrow was given.
-	narrow atomic.Pointer[map[netip.Addr]bool]
+	narrow atomic.Pointer[map[netip.Addr]int]
 	cards  atomic.Pointer[cards]
 	// standIns has each slot's receiving socket. Until retryAt, no send socket is opened.
 	standIns []sendSocket

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"maps"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -24,7 +25,8 @@ type answers struct {
 	// These only grow, so a copy of one can be read with no lock.
 	list   []answer
 	groups []*group
-	narrow []netip.Addr
+	// narrow has the path MTUs among them.
+	narrow map[netip.Addr]int
 	// latest has the group that an answer is most likely to belong in.
 	latest map[groupKey]*group
 	// first is the weight of the list at the first of the checks.
@@ -66,7 +68,10 @@ func (a *answers) add(q Query, route Route) *group {
 	g := a.groupOf(q, route)
 	a.list = append(a.list, answer{q.To, g})
 	if route.PathMTU != 0 {
-		a.narrow = append(a.narrow, q.To.Addr())
+		if a.narrow == nil {
+			a.narrow = map[netip.Addr]int{}
+		}
+		a.narrow[q.To.Addr()] = int(route.PathMTU)
 	}
 	return g
 }
@@ -83,15 +88,11 @@ func (a *answers) groupOf(q Query, route Route) *group {
 	return g
 }
 
-// Narrow returns the destinations asked about for which the kernel has learnt a path MTU. It may be called from any goroutine.
-func (s *Set) Narrow() map[netip.Addr]bool {
+// Narrow returns the path MTUs that the kernel has learnt, of the destinations asked about. It may be called from any goroutine.
+func (s *Set) Narrow() map[netip.Addr]int {
 	s.answers.mu.Lock()
 	defer s.answers.mu.Unlock()
-	narrow := map[netip.Addr]bool{}
-	for _, to := range s.answers.narrow {
-		narrow[to] = true
-	}
-	return narrow
+	return maps.Clone(s.answers.narrow)
 }
 
 // Stale asks the kernel again what the Set has asked, and reports whether a new Set is needed. The kernel announces

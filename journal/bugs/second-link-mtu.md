@@ -1,6 +1,6 @@
 # Partly open: after a failover to a second link, long packets to Nebula were lost for good
 
-**Mended for IPv4, but for a second of loss. Open for IPv6.**
+**Mended but for a second of loss, for IPv4 and for TCP over IPv6. Open for the rest.**
 
 **Found by** a tester, which is a model: `hosts-second-link-mtu`.
 
@@ -20,7 +20,9 @@ A socket that is bound and connected by the second link, tried with no Laneway c
 A later sweep, with no Laneway code either, sent five long datagrams by each of these: `IPV6_PMTUDISC_DONT` and `_OMIT`, each with and without `IPV6_MTU`, a corked send, `IPV6_UNICAST_IF` and `IPV6_RECVERR`.
 None arrived, against four by the first link. Linux lacks `IPV6_USE_MIN_MTU`. With `IPV6_RECVERR` the socket learns of the fault, but it still cannot fragment.
 
-**What is left.** Sending the fragments from a raw socket takes `CAP_NET_RAW`, which the unit withholds, and a second socket can reorder a flow. Telling the inner senders "too big" helps
-neither an inner IPv6 packet on a path under 1360 bytes nor a sender that ignores it. Neither was built.
+**What is left.** Sending the fragments from a raw socket takes `CAP_NET_RAW`, which the unit withholds, and a second socket can reorder a flow. That was not built.
 
-**Test.** `TestLongPacketsReachNebulaByABackupLink` (e2e), whose IPv6 case is expected to fail. So is its check of the first second over IPv4, which lost 13 or 14 pings of 20 in five runs.
+**Fixed for TCP over IPv6** (`plane/nebula_mtu.go`). A transfer hung for good, and its sender is now told "too big". The kernel does not say by which link it has learnt the MTU, so other protocols are not held to it: a wide backup would then lose what it now carries.
+Inner IPv6 on a path under 1360 bytes cannot be helped so.
+
+**Test.** `TestLongPacketsReachNebulaByABackupLink` (e2e), whose IPv6 case requires a transfer to finish. Its long pings are expected to fail. So is the check of the first second over IPv4, which lost 13 or 14 pings of 20 in five runs.
