@@ -17,6 +17,8 @@
 
 **Still open.** 1.7 and 1.8 read `local_range` only at a start, so a SIGHUP with no `nebula -test` still puts the rules in force. It is the only key that 1.8.2 reads and 1.9.5 does not, and we found no rule that only 1.8.2 refuses.
 
+A second comparison of their `firewall.go` found none either. The [merge key that parts releases](nameless-export-stops-old-nebula.md) is no help, as 1.8 and 1.9 share a YAML library.
+
 **Not chosen.** Refusing every version 1 gateway until its release is named would also stop the revocations of those on 1.9, for which the file is right. Nebula's rules only allow, so none can be written that only the newer releases match.
 
 **Tests.** `TestANebulaThatWouldMisreadAGatewaysRulesRefusesThem` runs 1.6.1 and 1.8.2, and expects the failure at the latter's reload. It takes over the 1.6.1 gateway from `TestEachNebulaReadsExportedRulesAsLanewayDoes`.
