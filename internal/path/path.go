@@ -225,10 +225,10 @@ func (p *Path) answer(probe *Probe, rtt time.Duration, tolerance float64) {
 	}
 	if probe.lost { // it was only late
 		p.excess = max(0, p.excess-1)
-		if p.state == Failed && probe.Sent <= p.failed && (probe.Long || p.fault != Narrow) {
-			p.Reset()
-			p.fault, p.holdDown.Tries = "", max(0, p.holdDown.Tries-1)
-		}
+	}
+	if p.state == Failed && p.disprovedBy(probe) {
+		p.Reset()
+		p.fault, p.holdDown.Tries = "", max(0, p.holdDown.Tries-1)
 	}
 	if p.state == Failed && p.sameOutage { // it has served its hold-down, and the later ones only saved probes
 		p.Reset()
@@ -236,6 +236,15 @@ func (p *Path) answer(probe *Probe, rtt time.Duration, tolerance float64) {
 	if p.state != Failed && (p.state == Unvalidated || probe.Sent >= p.waiting) {
 		p.state, p.waiting = Active, 0
 	}
+}
+
+// disprovedBy reports whether the answer to a probe shows that the verdict came too soon: it was one
+// that had been taken for lost, or it is of full size, and was on its way as the path was called narrow.
+func (p *Path) disprovedBy(probe *Probe) bool {
+	if p.fault == Narrow {
+		return probe.Long && probe.Sent <= p.failed
+	}
+	return probe.lost && probe.Sent <= p.failed
 }
 
 // passedBy returns how many more short probes an answered one has left behind. Only their loss is surely not for their length.

@@ -155,8 +155,7 @@ var priorities = []string{path.Failover: "failover", path.Handshake: "handshake"
 //	wait
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/paths", func(t *testing.T, file string) {
-		s := &story{now: mono.Start, paths: map[string]*path.Path{}, shown: map[string]string{}}
-		s.probes.Record = new(path.Record)
+		s := newStory()
 		datadriven.RunTest(t, file, func(t *testing.T, d *datadriven.TestData) string {
 			s.out.Reset()
 			s.play(t, d)

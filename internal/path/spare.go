@@ -10,6 +10,9 @@ import (
 // path loses 30%, thousands of spares are tried in some minutes, and one in 400,000 passes.
 const lossFreeRun = 36
 
+// commonLossRun takes its place once spares are known to lose much, as searches then never end. One in 30 million passes.
+const commonLossRun = 48
+
 // The rest of a run is sent only once its first screenRun probes are answered, which spares a peer that is itself losing packets.
 const screenRun = 7
 
@@ -29,8 +32,12 @@ func (m *Manager) runToReplace(p *Path) int {
 
 // runOf returns what a run comes to on one path. Where all lose 10%, one in 50 answers a lossFreeRun, which must not be a backup.
 func (m *Manager) runOf(p *Path, run int) int {
-	if run == lossFreeRun && m.view.Costlier != nil && m.view.Costlier(p) {
+	switch {
+	case run != lossFreeRun:
+	case m.view.Costlier != nil && m.view.Costlier(p):
 		return losslessRun
+	case m.usual > 2*FairLoss:
+		return commonLossRun
 	}
 	return run
 }

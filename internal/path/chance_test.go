@@ -1,0 +1,48 @@
+package path_test
+
+import (
+	"testing"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+)
+
+func newStory(names ...string) *story {
+	s := &story{now: mono.Start, names: names, paths: map[string]*path.Path{}, shown: map[string]string{}}
+	s.probes.Record = new(path.Record)
+	for _, name := range names {
+		s.paths[name] = &path.Path{InUse: name == names[0]}
+	}
+	return s
+}
+
+func TestFullSizeProbeThatWasOnItsWayDisprovesANarrowPath(t *testing.T) {
+	s := newStory("used")
+	used := s.paths["used"]
+	s.round([]string{"used"}, 10*ms)
+	s.round([]string{"-used*", "-used*", "-used*", "-used*", "used"}, 10*ms)
+	onItsWay := s.probes.NextID()
+	s.round([]string{"-used*"}, 100*ms)
+	if fault, _ := used.Fault(); fault != path.Narrow {
+		t.Fatalf("after four losses the fault is %q", fault)
+	}
+	if s.probes.Answer(onItsWay, 0, s.now, s.now); used.State(s.now) != path.Active {
+		t.Errorf("after the fifth has passed, the path is %v", used.State(s.now))
+	}
+}
+
+func TestSpareNeedsALongerRunWhereSparesLoseMuch(t *testing.T) {
+	for others, enough := range map[string]bool{"other": true, "-other": false} {
+		s, m := newStory("used", "other", "spare"), path.Manager{}
+		s.paths["used"].Fail(path.Lossy, s.now)
+		for range 100 {
+			s.round([]string{others, "other"}, ms)
+		}
+		for range 40 {
+			s.round([]string{"spare"}, ms)
+		}
+		if m.Probes = s.probes; m.Outdoes(s.paths["spare"], s.paths["used"]) != enough {
+			t.Errorf("beside rounds of %q, 40 answers in a row are enough: %t", others, !enough)
+		}
+	}
+}
