@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/nstest"
 	"laneway/internal/uplink"
 )
@@ -204,15 +204,32 @@ func TestASourceRuleKeepsItsLinkABackupBehindARouteThatRefuses(t *testing.T) {
 			if len(costs) != 2 || costs[0] != 0 {
 				t.Fatalf("the links cost %v, want the first and one other", costs)
 			}
-			var symptom error
 			if costs[1] != 21 {
-				symptom = fmt.Errorf("the backup costs %d, want 21", costs[1])
-			}
-			if family == "-4" {
-				knownbug.Always(t, "refusal-promotes-a-backup", symptom)
-			} else if symptom != nil {
-				t.Error(symptom)
+				t.Errorf("the backup costs %d, want 21", costs[1])
 			}
 		})
+	}
+}
+
+// Only a list of the table tells it from that backup, and a router's is too long to read at each change.
+func TestALinkWithOnlyASourceRuleIsAnEqualBesideARouteThatRefuses(t *testing.T) {
+	t.Parallel()
+	nstest.Enter(t)
+	plugIn(t, 3)
+	ip(t, "address add 10.0.0.1/24 dev eth0; address add 10.1.0.1/24 dev eth1; address add 10.2.0.1/24 dev eth2; "+
+		"-4 route add default metric 100 via inet6 fe80::1 dev eth0; -4 route add unreachable default metric 150; -4 route add default metric 200 via inet6 fe80::1 dev eth2; "+
+		"-4 route add default table 7 via inet6 fe80::1 dev eth1; -4 rule add table 7 from 10.1.0.1; "+
+		"-4 route add default table 8 via inet6 fe80::1 dev eth2; -4 rule add table 8 from 10.2.0.1")
+	var batch strings.Builder
+	for i := range 20000 {
+		fmt.Fprintf(&batch, "route add 11.%d.%d.0/24 dev eth0\n", i/256, i%256)
+	}
+	file := t.TempDir() + "/routes"
+	if err := os.WriteFile(file, []byte(batch.String()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ip(t, "-batch "+file)
+	if costs := slices.Sorted(maps.Values(costsByLink(lookAs(t, "::", config.Links{}), "203.0.113.1"))); !slices.Equal(costs, []int{0, 0, 21}) {
+		t.Errorf("the links cost %v, want two equals and a backup", costs)
 	}
 }

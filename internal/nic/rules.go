@@ -30,6 +30,11 @@ func ListRules(ports []uint16) (rules uplink.Rules, err error) {
 	if rules.Refusals, err = listRefusals(); err != nil {
 		return rules, fmt.Errorf("list the IPv6 routes that refuse: %w", err)
 	}
+	if slices.ContainsFunc(list, func(r netlink.Rule) bool { return r.Src != nil && r.Src.IP.To4() != nil }) {
+		if rules.Hidden, err = listHidden(); err != nil {
+			return rules, fmt.Errorf("list the IPv4 routes: %w", err)
+		}
+	}
 	return rules, nil
 }
 

@@ -252,6 +252,11 @@ func (s *Set) metric(l *Link, source netip.Addr, to netip.AddrPort) (int64, bool
 	if slices.Contains(own.Links, l.Index) && own.samePrefix(chosen) && (leads || !s.rules.refusedBetween(chosen, own, to.Addr())) {
 		return own.Metric, true
 	}
+	for _, hidden := range s.rules.Hidden[chosen.destination(to.Addr())] {
+		if leads && slices.Contains(hidden.Links, l.Index) {
+			return hidden.Metric, true
+		}
+	}
 	return chosen.Metric, leads && sourced.Bits >= chosen.Bits && (chosen.Table == mainTable || chosen.Table == defaultTable)
 }
 

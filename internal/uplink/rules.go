@@ -17,6 +17,8 @@ type Rules struct {
 	PoolEnds []uint16
 	// Refusals has the metrics of the IPv6 routes that refuse. A look-up by one link passes over them, where IPv4's stops.
 	Refusals map[Destination][]int64
+	// Hidden has the routes of IPv4's main table that such a look-up therefore never reaches. They matter only to a link with a source rule.
+	Hidden map[Destination][]Route
 }
 
 // Destination is a prefix in one routing table.
@@ -25,10 +27,15 @@ type Destination struct {
 	Prefix netip.Prefix
 }
 
+// destination returns that of a route to an address.
+func (r Route) destination(to netip.Addr) Destination {
+	prefix, _ := to.Prefix(r.Bits)
+	return Destination{r.Table, prefix}
+}
+
 // refusedBetween reports whether an IPv6 route that refuses ranks between two routes of one prefix.
 func (r Rules) refusedBetween(better, worse Route, to netip.Addr) bool {
-	prefix, _ := to.Prefix(better.Bits)
-	return slices.ContainsFunc(r.Refusals[Destination{better.Table, prefix}], func(metric int64) bool { return better.Metric < metric && metric < worse.Metric })
+	return slices.ContainsFunc(r.Refusals[better.destination(to)], func(metric int64) bool { return better.Metric < metric && metric < worse.Metric })
 }
 
 // MaxMarks bounds Rules.Marks.

@@ -1,4 +1,4 @@
-# Partly open: a route that refuses makes an equal of a backup with a source rule
+# A route that refuses made an equal of a backup with a source rule
 
 **Found by** the `wlinks4` tester, a model: `wlinks4-refusal-promotes-a-backup`. Promises H2, H3.
 
@@ -9,8 +9,9 @@ Over IPv6 that was a regression of [the fix for refusals](ipv6-backup-passes-a-r
 
 **Fix.** Over IPv6, a link that a source rule leads to keeps its own metric. The script passed both its runs.
 
-**Still open.** IPv4's look-up by the link stops at the refusal, and gives no metric.
+**IPv4's** look-up by the link stops at the refusal, and gives no metric. So a host with an IPv4 source rule now lists its main table at each look, for the routes behind a refusal.
+It reads only the first 4,096 or so, as a router may have a million, and change them all the time. The default routes come first. Another prefix beyond those, or in another table, is still misranked.
 
-**Left to try.** No fix for IPv4 has been attempted. The link could rank last if that look-up is refused, but that would also demote an equal link that has only a source rule, wherever the table ends in an `unreachable` route. Telling them apart takes a list of the table.
+**Rejected.** Ranking the link last if that look-up is refused. That would also demote an equal link that has only a source rule, wherever the table ends in an `unreachable` route.
 
-**Test.** `TestASourceRuleKeepsItsLinkABackupBehindARouteThatRefuses` (package nic). Its IPv6 case failed before, and its IPv4 case is an expected failure.
+**Tests.** `TestASourceRuleKeepsItsLinkABackupBehindARouteThatRefuses` and `TestALinkWithOnlyASourceRuleIsAnEqualBesideARouteThatRefuses` (package nic).

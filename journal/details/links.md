@@ -15,7 +15,7 @@ Under `ip vrf exec` it asks in that VRF.
 | Its own subnet, on which the peer has an address too | Used with it |
 | A source rule, and no route in the main table that ranks it | Used with it |
 | The same prefix and a worse metric, with or without a source rule | A backup, in the order of the metrics |
-| The same prefix, and a worse metric than a route that refuses | Not used, unless a source rule leads to it |
+| The same prefix, and a worse metric than a route that refuses | Not used, or a backup if a source rule leads to it. For IPv4 that metric is read only from the first 4,096 routes of the main table, which begin with the default routes |
 | Only a shorter prefix, or a route in a table that a rule passes over | Not used, even if the chosen route is dead |
 | Any route, when the kernel chooses a tunnel or a route that refuses | Not used |
 
