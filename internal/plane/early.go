@@ -93,11 +93,10 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.in.unlisted = t.base
-	passed := t.peer.ranking.latest.get()
 	e.kept = slices.DeleteFunc(e.kept, func(d earlyDatagram) bool {
 		if d.index == t.base.local {
 			e.cost -= heldCost(d.data)
-			if d.stamp < passed {
+			if t.peer.ranking.passed(&d.from, d.stamp) {
 				p.drop(DropLate, 1)
 			} else if e.in.Open(GSOBatch{Data: d.data}, d.from, d.stamp, now); len(e.in.opened) == earlyBatch {
 				e.in.Commit(now)

@@ -42,6 +42,13 @@ func (r *ranking) lead(from *Path) time.Duration {
 	return min(nebulaSkew+2*time.Duration(HopOf(r.via).transit.Load()), nebulaOverlap)
 }
 
+// passed reports whether the top tunnel has brought data that may have been sent after a new tunnel's datagram.
+func (r *ranking) passed(from *Path, stamp mono.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return stamp.Add(r.lead(from)) < r.latest.get()
+}
+
 // noteUnranked has the data that arrives after stamp on the peer's other tunnels wait, for so long at most.
 func (r *ranking) noteUnranked(from *Path, stamp mono.Time, wait time.Duration) {
 	r.mu.Lock()

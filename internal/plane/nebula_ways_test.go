@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/firewall"
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -77,6 +78,26 @@ func TestANewTunnelOnAQuickerWayWaitsForTheOldOnesData(t *testing.T) {
 	w.arriveBy(1, flow.fiveDelayed()...)
 	w.pass(40 * ms)
 	w.arrive(slow...)
+	w.pass(100 * ms)
+	flow.expectLost(0)
+}
+
+func TestDataThatOvertakesItsHandshakeByAQuickerWayFollowsTheOldTunnels(t *testing.T) {
+	w, old := newPair(t, false)
+	old.ba.SetDrain(80 * ms)
+	flow := newStream(old.a, old.b)
+	flow.five()
+	w.pass(time.Second)
+	slow := flow.fiveDelayed()
+	next := w.connect(old.a, old.b, false, 1)
+	old.b.SetPrimary(old.ba, w.now)
+	old.b.RemoveTunnel(next.ba)
+	old.b.Expect(next.ba.LocalIndex(), old.a.v4)
+	w.arriveBy(1, flow.fiveDelayed()...)
+	w.arrive(slow...)
+	must(old.b.AddTunnel(plane.TunnelSpec{
+		LocalIndex: next.ba.LocalIndex(), Recv: next.abKey, Addrs: old.a.peer.Addrs, Peer: firewall.PeerOf(old.a.peer), Path: old.a.via(1),
+	}, w.now))
 	w.pass(100 * ms)
 	flow.expectLost(0)
 }
