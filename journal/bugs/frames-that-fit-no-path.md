@@ -26,4 +26,6 @@ The hop's path died 0.1 s after the frame, at a round trip of 380 ms. The failov
 
 **Test.** `TestHopFailsOverThoughItsFramesFitNoPath`. The script now takes 1.6 s.
 
+**Not built: fitting them from the start.** The relay cannot cut a sealed datagram, and the sender knows only its own hop's width. It would have to refuse packets that may not be fragmented, which arrive today unless that one path is dead.
+
 **Still open.** `TestFragmentedFramesLeaveAPathThatOnlyTheyTake` shows what is left, as an expected failure.

@@ -48,5 +48,12 @@ These are single runs, with a Nebula of the relay's release as the far host. "Be
 
 **Left.** 1.6.1 drops its old tunnel as soon as a new one is made, so a round trip or two are lost whenever a Laneway neighbour renews, and 2 to 6 s if both ends behind a 1.6.1 relay do so at once. Among 1.6.1s no tunnel is ever renewed.
 
+Behind a 1.9.5 relay the far host loses about 60 datagrams, as the old hop is closed first. Two cures were worked out from its source, and not built.
+
+| Cure | Why not |
+|---|---|
+| Have a Laneway far end ask for the way. The relay then makes the new entry in a state that it cannot panic on, and forwards by the old one meanwhile | It needs a new message, helps no Nebula far end, and would delay the request to a 1.6.1 relay, which has dropped the old hop |
+| Ask for the way from the far host to us, as [the repair of a crossing](calls-cross-at-a-1-6-relay.md) does | Each renewal would rest on the relay not checking who asks. The unused entry that it leaves is in the state that panics |
+
 **Tests.** `TestRenewalBehindANebulaRelayHoldsWhatTheRelayWouldDrop`, in `e2e`, and `TestRelayedTunnelWaitsForTheFramesOfItsOldHop`, in `internal/plane`.
 `TestNebulaRelayAndItsHostsRenewTogetherWithoutLoss` renews all three at once. Its loss depends on how the handshakes cross, and is an expected failure.
