@@ -2,12 +2,16 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
+	"laneway/internal/mesh"
+	"laneway/internal/statedir"
 )
 
 // A Nebula with the lower address goes back, at its next check, to a tunnel that our crash has lost.
@@ -71,4 +75,39 @@ func lossAsAnOldNebulasStreamEnds(t *testing.T, crash bool) error {
 	startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, udp).finish()
 	time.Sleep(2 * time.Second)
 	return lossOf(running)
+}
+
+func TestOurCrashAddsNothingToNebulasCountOfLostPackets(t *testing.T) {
+	t.Parallel()
+	_, n := newFleet(t, lab.Options{}, withMetrics(software(t, binaries.Latest)), software(t, ours))
+	nebula, a := n[0], n[1]
+	// So that both tunnels have one path.
+	check(t, a.shell(fmt.Sprintf(`nft 'table inet pool { chain out { type filter hook output priority 0; oifname eth0 udp sport != %d drop; }; }'`, lab.Port)))
+	a.reach(nebula, patience)
+	a.awaitSavedCloses(1)
+	check(t, a.Restart())
+	a.reach(nebula, patience)
+	time.Sleep(500 * time.Millisecond)
+	page, err := nebula.Host.Run(t.Context(), "curl", "--silent", "--noproxy", "*", fmt.Sprintf("http://%v/metrics", fwStatsAddr(nebula.Host)))
+	check(t, err)
+	// A change of path can add 65,536.
+	if line := regexp.MustCompile(`(?m)^\w*network_packets_lost .*$`).FindString(page); !regexp.MustCompile(` \d{1,6}$`).MatchString(line) {
+		t.Errorf("Nebula reports %q", line)
+	}
+}
+
+// awaitSavedCloses waits for the daemon's record of its tunnels to Nebulas, which is written in the background.
+func (n node) awaitSavedCloses(closes int) {
+	n.t.Helper()
+	const head, each = 16, 48
+	eventually(n.t, patience, func() error {
+		files, _ := filepath.Glob(n.File("*/tunnels"))
+		for _, file := range files {
+			record, _ := statedir.Dir(filepath.Dir(file)).Read(statedir.File{Name: "tunnels", Version: mesh.SealedClosesVersion})
+			if len(record) >= head+closes*each {
+				return nil
+			}
+		}
+		return fmt.Errorf("fewer than %d closes are on record", closes)
+	})
 }

@@ -1,9 +1,7 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -12,8 +10,6 @@ import (
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
-	"laneway/internal/mesh"
-	"laneway/internal/statedir"
 )
 
 var relayedUDP = traffic.UDPOptions{Flows: 1, Rate: 100, Sizes: []int{200}}
@@ -259,23 +255,10 @@ func TestRelayedNebulaThatOnlySendsResumesAfterItsPeerCrashes(t *testing.T) {
 
 func TestNebulaBehindANebulaRelayResumesAfterItsPeerCrashes(t *testing.T) {
 	t.Parallel()
-	check(t, crashBehindRelay(t, binaries.Latest, binaries.Latest, ours, awaitRecordOfRelayedTunnel))
-}
-
-// The record is written in the background.
-func awaitRecordOfRelayedTunnel(n node) error {
-	const hopAndRelayedTunnel = 16 + 3*48
-	eventually(n.t, patience, func() error {
-		files, _ := filepath.Glob(n.File("*/tunnels"))
-		for _, file := range files {
-			record, _ := statedir.Dir(filepath.Dir(file)).Read(statedir.File{Name: "tunnels", Version: mesh.SealedClosesVersion})
-			if len(record) >= hopAndRelayedTunnel {
-				return nil
-			}
-		}
-		return errors.New("the relayed tunnel is not on record")
-	})
-	return nil
+	check(t, crashBehindRelay(t, binaries.Latest, binaries.Latest, ours, func(peer node) error {
+		peer.awaitSavedCloses(3) // its relay's, and the relayed one twice
+		return nil
+	}))
 }
 
 // A caller of two addresses has two entries at the relay, which both lead to the far host's one.

@@ -15,7 +15,7 @@ one saved close for a tunnel whose relay had gone, and a guess from a stream's e
 | Save the keys | Session keys on disk undo forward secrecy |
 | Seal the close when the tunnel is made, and save that | Chosen. It is taken from any address and through a relay |
 
-The close has counter 2^40 − 1, which our sender now stops short of. So it is above every replay window, and its nonce seals nothing else.
+The close has a counter just below 2^40, which our sender now stops short of. So it is above every replay window, and its nonce seals nothing else.
 It first had the last counter that Nebula allows, near 2^64. Every release took that, but the chaos check rightly refused it as one that no Nebula would reach.
 Whoever reads the file can end those tunnels once, and learns the peers' overlay addresses.
 

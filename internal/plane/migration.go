@@ -278,11 +278,12 @@ func (t *Tunnel) LeaveFirstWindow(now mono.Time) {
 type SealedClose [wire.Overhead]byte
 
 // SealClose returns the same on each call. Its counter is one that nothing else uses, and is above any replay window.
+// It also records our own index.
 func (t *Tunnel) SealClose() SealedClose {
 	own := &t.plane.own
 	own.mu.Lock()
 	defer own.mu.Unlock()
-	return t.sealClose(nebulaLimit)
+	return t.sealClose(nebulaLimit + uint64(^t.base.local))
 }
 
 // SealFinalClose returns one with the next counter. It is for a tunnel that will send nothing more, or it could fall out of the peer's window.
@@ -303,6 +304,15 @@ func (t *Tunnel) sealClose(counter uint64) SealedClose {
 func (c SealedClose) Index() wire.Index {
 	h, _ := wire.ParseHeader(c[:]) // it is long enough
 	return h.Index
+}
+
+// LocalIndex returns the one that this host chose for the tunnel, or 0 if the close does not record it.
+func (c SealedClose) LocalIndex() wire.Index {
+	h, _ := wire.ParseHeader(c[:])
+	if h.Counter <= nebulaLimit {
+		return 0
+	}
+	return ^wire.Index(h.Counter - nebulaLimit)
 }
 
 // skip leaves n counters of Nebula's session unused. It returns the first, or nebulaLimit if they have run out.

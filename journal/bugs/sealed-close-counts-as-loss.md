@@ -1,4 +1,4 @@
-# Open: a saved close adds 2^40 to Nebula's count of lost packets
+# Partly open: a saved close adds 2^40 to Nebula's count of lost packets
 
 **Found by** a model's reading of [confirmed closes](../confirmed-closes.md), and then seen on real daemons. No traffic is lost.
 
@@ -12,4 +12,8 @@
 | Reserve a counter a million ahead, and seal again as the tunnel nears it | The jump is still far more than any real loss, the sender must step over each such counter, and a busy tunnel rewrites the file every second |
 | Use the next counter while the keys are still at hand | Built. It spares a relay's loss, but not a crash |
 
-**Test.** `TestSealedCloseAddsLittleToNebulasCountOfLostPackets` is an expected failure.
+**Fix.** A recv_error for the old tunnel goes ahead of its close, which then finds nothing to end. That needs our old index, and the record's format is 0.2.0's too. So the close's counter carries it, and no field is added.
+
+**Left.** Nebula takes a recv_error only from the address and port that it has for that tunnel. If our path has changed, the new tunnel is relayed, or recv_errors are off, only the close can end it, and the count still jumps.
+
+**Tests.** `TestOurCrashAddsNothingToNebulasCountOfLostPackets`, in `e2e`. `TestSealedCloseAddsLittleToNebulasCountOfLostPackets` is the expected failure.

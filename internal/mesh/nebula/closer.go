@@ -221,6 +221,10 @@ func (c *Closer) send(due dueClose, primary *hostmap.Tunnel, now mono.Time) {
 	if due.tunnel != nil {
 		due.sealed = finalClose(due.tunnel, now)
 	}
+	// Nebula counts the jump to a saved close's counter as loss. A recv_error spares it that, if the tunnel had the primary's path.
+	if index := due.sealed.LocalIndex(); index != 0 && !primary.Relayed() && c.Plane.IndexFree(index) && c.Self.Config.Listen.SendRecvError.Allow(primary.Path().Addr.Addr()) {
+		c.Out.RecvError(primary.Path(), index, now)
+	}
 	c.Out.Count.Tx.Close++
 	c.Plane.SendRaw(primary.Path(), due.sealed[:], now)
 }
