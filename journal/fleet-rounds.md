@@ -50,6 +50,11 @@ The tester's `ledger-chaos` was made harsher: two sequences of faults at once, c
 In three runs of 120 s, with 106 faults of which 27 took the database back, none of 729 joins, 203 revocations and 80 withdrawals that were confirmed was lost.
 `TestAFleetOfTheLastReleaseIsUpgradedAndRestoredHalfway` opens what the real 0.2.0 wrote, and keeps its lighthouse and host.
 
+After the later fixes to groups and rounds, a like variant ran four times for 120 s, half on PostgreSQL, with three running hosts whose groups kept changing. None of 560 joins, 157 revocations and 266 changes of groups that were confirmed was lost, and no running host was revoked or left cut off.
+
+Under the race detector the commands' tests time out on their 10 s waits for a ledger: 5 tests on two cores, and over 20 on one. On three, all passed, with no race.
+That run took 520 s of CPU, half of it in the stores' transactions, of which the authorities' writes were the largest part. No loop stood out, so we take the timeouts for a shortage of CPU.
+
 ## Limits
 
 - A snapshot from before any lighthouse kept a ledger, or from while all were waived, waits for none. A ledger that comes later begins a round.

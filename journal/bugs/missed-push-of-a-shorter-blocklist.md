@@ -14,5 +14,8 @@ It reads its own `ALERTS` series to last until the lists agree. A week-long `res
 **Limit.** It must see a list shrink, so it is fooled if Prometheus was down then, or later for over an hour. Naming the right hosts takes a serial number that travels with the list. A file's time does not serve,
 as a late copy of an old list is the newest file. Nor does the time of a host's last change, which a restart loses.
 
+A recording rule could keep the length at which a job's hosts last agreed, and so see a shrink across an outage of Prometheus. It was not built: a list that grew and shrank unseen would still fool it.
+With no history at all, the series are exactly those of a revocation that one host has missed, so no rule can be right in both.
+
 **Test.** In `packaging/alerts_test.yml`. The expected failure that it replaces asked for the missed host to be named, which this does not do.
 `TestMissedPushSparesAHostWhoseBlocklistShrankUnseen` is an expected failure, for what is left.
