@@ -91,11 +91,11 @@ const (
 
 // Announce returns what is due. Only the end of a run is a reason: if being sought were one, two idle hosts would seek each other for ever.
 func (l *Listener) Announce(act plane.Activity, now mono.Time) Announcement {
-	if l.missed <= act.Heard || now < l.queries.At {
+	switch {
+	case l.missed <= act.Heard:
 		return NoAnnouncement
-	}
-	l.queries.Fail(nil, showGap, time.Hour, now)
-	if l.queries.Tries <= maxQueries {
+	case l.queries.Tries < maxQueries && now >= l.queries.At:
+		l.queries.Fail(nil, showGap, time.Hour, now)
 		return Query
 	}
 	return Update

@@ -99,6 +99,14 @@ func (ps *Set) Alternates() (routes []underlay.Path) {
 	return routes
 }
 
+// WayIn returns the reverse of the path by which the peer last sent.
+func (ps *Set) WayIn() underlay.Path {
+	if SamePair(ps.Inbound, ps.Primary) && ps.Permitted(ps.Inbound) {
+		return ps.Inbound
+	}
+	return ps.Primary
+}
+
 // OnlyWayIn reports whether a route is one that a peer behind a NAT has opened. A search does better to repeat it than to try our pool.
 func (ps *Set) OnlyWayIn(route underlay.Path) bool {
 	return ps.Pairs[0].presumed && ps.Pairs[0].hasLearnt(route)

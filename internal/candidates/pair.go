@@ -30,8 +30,8 @@ type Pair struct {
 	// The pool's routes are in an order that begins at the slot first. Each that is sent on holds a session in any NAT
 	// or firewall on the way, so draws go round the first reach of them, and reach further only when those will not do.
 	first, reach int
-	// poolCursor and learntCursor run on from call to call.
-	poolCursor, learntCursor int
+	// poolCursor, learntCursor and redrawn run on from call to call.
+	poolCursor, learntCursor, redrawn int
 	// poolLost counts the pool routes handed out since one of them last answered.
 	poolLost int
 	// presumed says that the peer has named a NAT, and none has answered since.

@@ -24,6 +24,8 @@ const (
 	// plainSearch is about how many any unanswered search opens. Where the ration is larger, each of two rounds opens up to
 	// wideRound more. All then miss the one good route of eight, in one direction or the other, once in 500 times.
 	plainSearch, wideRound = 48, 176
+	// redraws at a time, once a second, use up the default ration.
+	redraws = 2
 	// sessionLife is how long an unused session counts. Linux keeps an unanswered one for so long.
 	sessionLife = 30 * time.Second
 	noLimit     = 1 << 16
@@ -83,6 +85,22 @@ func (ps *Set) Widening(now mono.Time) int {
 		return 0
 	}
 	return min(max(0, ps.room(now)-plainSearch), wideRound)
+}
+
+// Redraw returns a few more routes to try from behind a NAT, as far as the ration allows, for a peer that a whole search has not found.
+// They go round the pool slowly enough for their sessions to end. A NAT that changes ports then gives each another way through the network.
+func (ps *Set) Redraw(now mono.Time) (routes []underlay.Path) {
+	if ps.OwnNAT == wire.NoNAT {
+		return nil
+	}
+	pr, n := ps.Pairs[0], min(redraws, ps.room(now))
+	for tries := len(ps.host.Pool); tries > 0 && len(routes) < n; tries-- {
+		pr.redrawn++ // searches begin at the other end of the order
+		if route := ps.drawn(ps.poolRoute(len(ps.host.Pool) - 1 - pr.redrawn%len(ps.host.Pool))); ps.Unused(route) {
+			routes = append(routes, route)
+		}
+	}
+	return routes
 }
 
 // spare returns the Limit on the paths that so many transfers choose among.

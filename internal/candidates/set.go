@@ -489,7 +489,7 @@ func (ps *Set) Standby(n int, mayOpen func() bool, open func(underlay.Path), now
 	if pr.refreshed == 0 || now.Sub(pr.refreshed) >= TrustedLife/2 {
 		kept, pr.refreshed = slices.Clone(pr.standby), now
 	}
-	if in := ps.Inbound; ps.OwnNAT != wire.NoNAT && SamePair(in, ps.Primary) && !in.SameEnds(ps.Primary) && !slices.Contains(kept, in) {
+	if in := ps.WayIn(); ps.OwnNAT != wire.NoNAT && !in.SameEnds(ps.Primary) && !slices.Contains(kept, in) {
 		kept = append(kept, in)
 	}
 	return slices.DeleteFunc(kept, func(route underlay.Path) bool { return !ps.Permitted(route) })

@@ -46,6 +46,14 @@ func (m *Manager) Sought(t *plane.Tunnel, now mono.Time) {
 	k.wake(now)
 }
 
+// Listen takes some other sign that what t's peer sends may not arrive.
+func (m *Manager) Listen(t *plane.Tunnel, now mono.Time) {
+	if k := m.links[t]; k != nil && !k.relayed() {
+		k.senderWatch.listen(now)
+		k.wake(now)
+	}
+}
+
 // Standby returns the routes, with n spares, to keep open in our NAT with punches, as an idle host gets neither sign unless some path is open.
 // The peer learns of each from one probe.
 func (m *Manager) Standby(t *plane.Tunnel, n int, now mono.Time) []plane.Path {
@@ -83,7 +91,9 @@ func (sw *senderWatch) announce(now mono.Time) {
 	case candidates.Query:
 		sw.host.Query(sw.tunnel, now)
 	case candidates.Update:
-		sw.host.UpdateLighthouses(now)
+		if sw.paths.OwnNAT != wire.NoNAT { // any other host sees its address change
+			sw.host.UpdateLighthouses(now)
+		}
 	case candidates.NoAnnouncement:
 	}
 }
@@ -98,8 +108,21 @@ func (sw *senderWatch) showAddress(now mono.Time) mono.Time {
 	if show {
 		sw.tunnel.SendOn(sw.tunnel.Path(), wire.TypeTest, wire.SubtypeTestRequest, nil, now)
 		sw.announce(now)
+		sw.redraw(now)
 	}
 	return due
+}
+
+// redraw goes on, slowly, with a search that has ended. Only this host can open another way in, and it has no data that would start another search.
+func (sw *senderWatch) redraw(now mono.Time) {
+	if sw.manager.Phase() != path.Idle {
+		return
+	}
+	for _, route := range sw.paths.Redraw(now) {
+		if sw.host.Budget.Spend(path.Handshake, 1, 0, now) {
+			sw.probe(sw.paths.Get(route, &sw.base().RTT), wire.Probe{Urgent: true}, 0, now)
+		}
+	}
 }
 
 // ListenPort returns the port that t's peer says it listens on. A NAT may show another.

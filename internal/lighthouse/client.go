@@ -54,8 +54,10 @@ func (d *Discovery) reports() bool {
 	return c.IsClient() && c.Interval > 0 && len(c.Hosts) > 0
 }
 
-// UpdateSoon makes an update due within a second, so that many callers share one.
-func (d *Discovery) UpdateSoon(now mono.Time) { d.nextUpdate = min(d.nextUpdate, now.Add(time.Second)) }
+// UpdateSoon makes an update due, but no sooner than a second after the last, so that many callers share one.
+func (d *Discovery) UpdateSoon(now mono.Time) {
+	d.nextUpdate = min(d.nextUpdate, max(now, d.updated.Add(time.Second)))
+}
 
 // UpdateWith sends every lighthouse an update now, with some more addresses. They come first, as Nebula keeps only ten.
 func (d *Discovery) UpdateWith(more []netip.AddrPort) (out Output) {

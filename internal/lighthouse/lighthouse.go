@@ -75,6 +75,8 @@ type Discovery struct {
 	local     []netip.Addr
 
 	nextUpdate mono.Time
+	// updated is when the last update left.
+	updated mono.Time
 	// nextRepeat is when unacknowledged updates are sent again, or 0.
 	nextRepeat                  mono.Time
 	punches, responds, expected delayQueue
@@ -161,7 +163,7 @@ func (d *Discovery) Tick(now mono.Time) Output {
 	if now >= d.nextUpdate {
 		d.nextUpdate = mono.Never
 		if d.reports() {
-			d.nextUpdate = now.Add(d.cfg.Lighthouse.Interval)
+			d.updated, d.nextUpdate = now, now.Add(d.cfg.Lighthouse.Interval)
 			for _, lighthouse := range d.cfg.Lighthouse.Hosts {
 				d.update(&out, lighthouse)
 			}

@@ -62,6 +62,7 @@ type livenessState struct {
 	// polls counts those sent since Activity.Heard was polledAfter.
 	polls       int
 	polledAfter mono.Time
+	wayIn       wayIn
 
 	symptom hostmap.Symptom
 	retest  *timer.Timer
@@ -130,6 +131,7 @@ func (l *liveness) release(t *hostmap.Tunnel) {
 	p.overdue.Stop()
 	p.retest.Stop()
 	p.requery.Stop()
+	p.wayIn.overdue.Stop()
 	p.symptom, p.sought = hostmap.Healthy, 0
 	t.SetSuspect(false)
 }
@@ -165,6 +167,9 @@ func (l *liveness) check(t *hostmap.Tunnel, now mono.Time) {
 		l.verify(t, hostmap.Unheard, now)
 	}
 	l.punch(t, spoke, now)
+	if !spoke && !heard {
+		l.watchWayIn(t, now)
+	}
 	// An idle peer needs our new certificate too, before the old one ends or its CA is removed.
 	if heard || l.superseded(t) {
 		l.renew(t, now)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -165,12 +164,15 @@ func TestReceiverReportsAnAddressThatChangesLateInAnOutage(t *testing.T) {
 }
 
 func TestReceiverReportsInTimeAnAddressThatChangesLaterStill(t *testing.T) {
-	eachSeed(t, func(s scene) {
-		const outage = 20 * second
-		flow := s.renumberAfter(outage)
-		s.run(2 * promise)
-		knownbug.Sometimes(s, "renumbered-receiver-tells-nobody", stalledOver(outage+promise, flow))
-	})
+	for _, outage := range []time.Duration{20 * second, 100 * second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				flow := s.renumberAfter(outage)
+				s.run(2 * promise)
+				s.check(stalledOver(outage+promise, flow))
+			})
+		})
+	}
 }
 
 func (s scene) renumberAfter(outage time.Duration) *sim.Flow {

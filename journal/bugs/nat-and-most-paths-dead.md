@@ -45,6 +45,10 @@ With 1,024, a host held at most 393 sessions for one tunnel, and 631 in all. If 
 **The default stays at 48.** A client cannot tell this fault from a server's pause. If 900 clients behind one address each took 390 sessions for that, they would need five times the ports that it has.
 
 **Why a miss lasts.** A receiver whose search has ended sends only on its old path. A sender dials from the same ports each time, which keeps their sessions, and so their routes: one sent 246 handshakes in 15 s, and none by a new session.
-Two new sessions a second from the receiver ([the patch](../../experiments/relay-lanes/redraw-while-listening.patch)) took the first row's stalls of over 100 s from 58 to 20, and those of over 30 s to 53. It did nothing for relayed pairs, and spends the whole ration on a peer that has gone, so it was not kept.
+Two new sessions a second from the receiver took the first row's stalls of over 100 s from 58 to 20, and those of over 30 s to 53. It did nothing for relayed pairs, and spends the whole ration on a peer that has gone, so it was at first not kept.
 
-**Tests.** `TestServerTriesAllThePortsOfASearchFromANATThatKeepsThem` and `TestSearchIsWiderWhereTheNATHasRoom` failed before. `TestLightStreamIntoANATFindsTheLastPath` is still an expected failure.
+**It is now kept,** as a stream that never resumes is worse than a ration that is spent for some minutes (`Redraw`). The probes are echoed, and go round the pool, so they also help behind a NAT that keeps ports.
+With random ports, stalls of over 100 s fell from 55 of 100 to 17, and with a lighthouse from 31 to 14. The median with no lighthouse is 37 s, since the first search's sessions must expire before any more are opened.
+A sender behind such a NAT is as before: 9 of 100 stall for over 100 s. Its dials go round the pool too quickly for any session to expire.
+
+**Tests.** `TestReceiverBehindANATGoesOnAfterItsSearchHasMissed`, `TestServerTriesAllThePortsOfASearchFromANATThatKeepsThem` and `TestSearchIsWiderWhereTheNATHasRoom` failed before. `TestLightStreamIntoANATFindsTheLastPath` is still an expected failure.

@@ -37,5 +37,28 @@ The cure needs probes that the data threads answer, a host that knows whether it
 
 A host now knows whether it has a NAT, and a sender's [call through a lighthouse](../nat-traversal.md) takes that lighthouse's spare paths too, which nothing did before. The test has no lighthouse, and still misses in 85 runs of 120.
 
-**Tests.** `TestIdlePathIntoANATIsLeftWithNoLighthouse` and `TestIdlePathIntoANATIsLeftThoughTheLighthousesIsDeadToo` failed on every seed. `TestIdlePathsIntoANATAreLeftThoughAllAreDead` is an expected failure.
+## The outage now ends
+
+With no lighthouse, it lasted until the host's next poll, up to 11 minutes later. A host that knows that it is behind a NAT now probes the way in from each idle Laneway in `static_host_map`, at each routine check (`mesh/way_in.go`).
+The spare paths stay, so one dead path is left as soon as before. A probe with no answer has the host listen, and so search.
+
+The probe is the one that watches an idle Nebula: an unknown index, which draws a recv_error. That avoids the four faults of [the keepalives](../nat-keepalives.md#why-it-was-taken-back), as 0.2.0 answers it and nothing is handed over.
+A sealed probe was rejected, since it would keep the peer's `tunnels.drop_inactive` from ever applying.
+
+These are 100 simulated runs each, with seven paths of eight dead.
+
+| The NAT | The server speaks | Over 3 s: before, now | Over 100 s: before, now | Worst now |
+|---|---|---|---|---|
+| Keeps ports | As the paths die | 67, 36 | 67, 0 | 6.4 s |
+| | 30 s later | 67, 0 | 66, 0 | 0.01 s |
+| Draws ports | As the paths die | 77, 63 | 77, 14 | Over 2 minutes |
+| | 30 s later | 77, 40 | 77, 22 | Over 2 minutes |
+
+What is left in the last two rows is [a search that misses](nat-and-most-paths-dead.md).
+
+**Cost.** One datagram in 5.5 s for each such tunnel, and its answer. The peer counts each probe as an `unknown_index` drop.
+
+**Still open.** The fault is found up to 5.5 s late, or by the next update if the peer is a lighthouse. A peer that sends no recv_errors is not watched.
+
+**Tests.** `TestIdleHostBehindANATFindsThatAllItsWaysInAreDead` failed before. `TestIdlePathIntoANATIsLeftWithNoLighthouse` and `TestIdlePathIntoANATIsLeftThoughTheLighthousesIsDeadToo` failed on every seed. `TestIdlePathsIntoANATAreLeftThoughAllAreDead` is an expected failure.
 `TestIdleTunnelSendsOnlyPunches` now holds each of exactly four ports to the count that it allowed the one.

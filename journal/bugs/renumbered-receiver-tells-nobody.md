@@ -29,4 +29,20 @@ Now the doubling gaps go on with updates to the lighthouses, which cost the send
 As the gaps double, the wait can still be as long as the silence before it, up to that interval.
 `TestReceiverReportsAnAddressThatChangesLateInAnOutage` failed on every seed before.
 
-**Still open.** `TestReceiverReportsInTimeAnAddressThatChangesLaterStill` shows what is left, as an expected failure.
+**The last fix: the gaps no longer double.** A receiver behind a NAT sends an update each time that it shows its address to the sender: each second for two minutes, and then at a 120th of the silence.
+The update also leaves at once, unless one has in the last second. A host with no NAT sees its own address change, and now sends none.
+
+These are 30 simulated runs each, with a `lighthouse.interval` of a minute. The lighthouse is a Laneway, and a Nebula gives about the same.
+
+| The outage lasts | Over 3 s, before | Worst | Now | Worst |
+|---|---|---|---|---|
+| 3 to 6 s | 13 | 7.3 s | 0 | 2.4 s |
+| 15 to 30 s | 19 | 15.9 s | 0 | 1.9 s |
+| 100 to 200 s | 28 | 56.7 s | 0 | 2.3 s |
+| The same, and the lighthouse is cut off too | 28 | 56.7 s | 1 | 3.6 s |
+
+The last row needs a new tunnel to the lighthouse first. It is a host that was cut off, for which nothing promises 3 s.
+
+**Cost.** When a sender dies, each of its receivers behind a NAT sends each lighthouse about 230 updates in the next five minutes.
+
+**Test.** `TestReceiverReportsInTimeAnAddressThatChangesLaterStill` failed on every seed before.

@@ -96,10 +96,15 @@ func (p *Prober) ask(t *hostmap.Tunnel, route plane.Path, answered func(mono.Tim
 	p.SendProbe(route, index, wire.Overhead, now)
 }
 
-// AskElsewhere is ask on the tunnel's path from the pool's next port. An answer shows that a silent peer is running.
-func (p *Prober) AskElsewhere(t *hostmap.Tunnel, answered func(mono.Time), now mono.Time) {
+// Ask is ask, for a caller that probes one route at a time.
+func (p *Prober) Ask(t *hostmap.Tunnel, route plane.Path, answered func(mono.Time), now mono.Time) {
 	p.trim(t, 1)
-	p.ask(t, p.elsewhere(t), answered, now)
+	p.ask(t, route, answered, now)
+}
+
+// AskElsewhere is Ask on the tunnel's path from the pool's next port. An answer shows that a silent peer is running.
+func (p *Prober) AskElsewhere(t *hostmap.Tunnel, answered func(mono.Time), now mono.Time) {
+	p.Ask(t, p.elsewhere(t), answered, now)
 }
 
 func (p *Prober) elsewhere(t *hostmap.Tunnel) plane.Path {
