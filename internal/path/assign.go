@@ -14,7 +14,9 @@ const maxAssignGap = 30 * time.Second
 func (m *Manager) Stuck() bool { return m.assign.Exhausted() }
 
 // Lasting reports whether a search has gone on for longer than a busy host stalls: 600 ms or more.
-func (m *Manager) Lasting() bool { return m.failover.Rounds > narrowRounds+1 || m.Stuck() }
+func (m *Manager) Lasting() bool {
+	return m.failover.Rounds+m.failover.ahead > narrowRounds+1 || m.Stuck()
+}
 
 // Assigning reports whether the only search under way is for lanes that have no path.
 func (m *Manager) Assigning() bool { return m.assign.Rounds > 0 && m.failover.Rounds == 0 }

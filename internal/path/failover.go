@@ -102,6 +102,10 @@ func (m *Manager) failoverRound(lanes []int, round Round, silent bool) {
 			round.Others = search.silentWidth(Wide)
 		}
 	}
+	uncaught := round.Others
+	if m.view.Breadth == Shared && m.SilentSince(search.Began) && (search.Rounds > 1 || alive) {
+		round = search.catchUp(round, alive || m.view.DeadPaths, m.base().RTT.Min)
+	}
 	if m.view.Breadth == Steady && len(m.answering(0, search.Began)) > 0 {
 		round.Others = 0
 	}
@@ -121,7 +125,7 @@ func (m *Manager) failoverRound(lanes []int, round Round, silent bool) {
 	others = append(others, m.view.Draw(round.Others-len(others)+len(lanes)-1, need, m.now)...)
 	m.try(others, Action{Kind: Seek, Urgent: silent}, round.Priority)
 	if m.view.Breadth == Shared && m.base().RTT.Min > longTrip && search.Rounds < narrowRounds {
-		for _, p := range others {
+		for _, p := range others[:min(len(others), uncaught+len(lanes))] {
 			m.validate(p, 0, Trial)
 		}
 	}

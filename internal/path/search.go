@@ -14,6 +14,8 @@ type Search struct {
 	Rounds      int
 	// lanes counts those whose own paths have had their turn.
 	lanes int
+	// ahead counts the later rounds whose paths have been tried early, as the round trip is long.
+	ahead int
 }
 
 // Round is what to send now.
@@ -47,7 +49,25 @@ var silentWidths = [...][]int{Shared: {2, 4, 6, 10, 14, 6, 2}, Wide: {2, 4, 8, 1
 
 // silentWidth returns Round.Others of the latest round, for a peer that has shown no sign of life on any path.
 func (s *Search) silentWidth(b Breadth) int {
-	return silentWidths[b][min(s.Rounds, len(silentWidths[b]))-1]
+	return silentWidths[b][min(s.Rounds+s.ahead, len(silentWidths[b]))-1]
+}
+
+// catchUp widens the latest round of an unanswered search, to all the paths that one on a short path would try before this round's answers
+// can be back. So a long round trip leaves more of the 3 s for the move, and a silent peer is tried on no more paths in all.
+func (s *Search) catchUp(round Round, wide bool, trip time.Duration) Round {
+	breadth := Shared
+	if wide {
+		breadth = Wide
+	}
+	if s.ahead > 0 {
+		round.Others = s.silentWidth(breadth)
+	}
+	for s.Rounds+s.ahead < wideRounds && SearchTime(0, s.Rounds+s.ahead) <= time.Duration(s.Rounds)*trip {
+		s.ahead++
+		round.Others += s.silentWidth(breadth)
+	}
+	round.Priority = s.Priority()
+	return round
 }
 
 // Overdue reports whether a few dead paths do not explain it.
@@ -79,7 +99,7 @@ func (s *Search) Due(pto time.Duration) mono.Time {
 
 // Priority returns that of the latest round.
 func (s *Search) Priority() Priority {
-	if s.Rounds <= narrowRounds {
+	if s.Rounds+s.ahead <= narrowRounds {
 		return Failover
 	}
 	return Handshake

@@ -82,8 +82,13 @@ func TestSlowFirstContactWithNebulaIsForgotten(t *testing.T) {
 
 // Noticing the fault, each round of the search and the validation take a round trip or more each.
 func TestLongPathIsLeftInTime(t *testing.T) {
-	for trip, dead := range map[time.Duration]int{300 * ms: 7, 750 * ms: 1} {
-		t.Run(fmt.Sprint(trip), func(t *testing.T) {
+	for _, test := range []struct {
+		trip time.Duration
+		dead int
+		open bool
+	}{{300 * ms, 7, false}, {750 * ms, 1, false}, {750 * ms, 7, true}} {
+		trip, dead := test.trip, test.dead
+		t.Run(fmt.Sprint(trip, " ", dead, " dead"), func(t *testing.T) {
 			withPair(t, false, func(s scene, a, b *sim.Host) {
 				s.Net.SetAll(sim.Link{Delay: trip / 2})
 				a.Config.Lanes.Open = config.OpenOnDemand
@@ -93,7 +98,7 @@ func TestLongPathIsLeftInTime(t *testing.T) {
 				s.stallsAtMost(promise, []*sim.Flow{flow})
 				s.killPaths(a, b, dead)
 				s.run(2 * promise)
-				if dead == 1 {
+				if !test.open {
 					s.check(overdue(flow))
 				} else {
 					knownbug.Sometimes(s, "failover-on-long-paths", overdue(flow))
