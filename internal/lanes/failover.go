@@ -117,6 +117,9 @@ func (f *failover) view(now mono.Time) path.View {
 		DeadPaths: f.host.deadPaths.recent(now), Timeout: f.timeout(), Overloaded: f.delay.overloaded() && f.lanes[0].isFull(now),
 		Size: f.mtu.size(), Passed: f.mtu.passed, Spoke: f.tunnel.Activity().DataSpoke,
 	}
+	if f.base().RTT.Overflowing() {
+		v.Overloaded, v.Guessed = true, true
+	}
 	if f.delay.swamped(now) {
 		v.Breadth = path.Sparing
 	}

@@ -225,7 +225,9 @@ func (ms *mtuSearch) probeSizes(sizes []int, now mono.Time) {
 	if len(sizes) == 0 {
 		return
 	}
-	for _, size := range sizes {
+	// The longest leave first. A full queue drops the end of a burst, which must not pass for a narrow path.
+	slices.Sort(sizes)
+	for _, size := range slices.Backward(sizes) {
 		ms.probe(ms.mtu.on, wire.Probe{}, size, now)
 	}
 	ms.mtu.sent, ms.mtu.due = append(ms.mtu.sent, sizes...), now.Add(ms.mtu.on.RTT.PTO())

@@ -68,6 +68,9 @@ func (r *RTT) PTO() time.Duration {
 // Queued reports whether the path has a standing queue, whoever fills it.
 func (r *RTT) Queued() bool { return r.Known && max(r.Smoothed, r.Latest)-r.Min >= StandingQueue }
 
+// Overflowing reports whether that queue is so long that it is likely to be full. It then drops whole runs of probes.
+func (r *RTT) Overflowing() bool { return r.Known && r.Latest-r.Min >= fullQueue }
+
 // Patience returns the most that PTO may be. That is MaxPTO, unless the empty path takes over half as long.
 func (r *RTT) Patience() time.Duration { return max(MaxPTO, r.least()+MaxPTO/2) }
 

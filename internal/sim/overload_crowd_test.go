@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
 	"laneway/internal/pki/pkitest"
@@ -282,7 +281,8 @@ func TestOverloadedServerIsNoFault(t *testing.T) {
 
 func TestOverloadedServerIsNeverAFault(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "overload-passes-for-a-faulty-path", newScene(t, 29).overloadServer(false))
+	s := newScene(t, 29)
+	s.check(s.overloadServer(false))
 }
 
 func (s scene) overloadServer(nebula bool) error {
@@ -297,6 +297,11 @@ func (s scene) overloadServer(nebula bool) error {
 		s.run(ms)
 	}
 	s.run(8 * second)
+	for _, h := range c.peers {
+		for _, peer := range []mesh.PeerStatus{h.Peer(c.hub), c.hub.Peer(h)} {
+			s.want(peer.Lanes == nil || peer.Lanes.PathMTU == 0, "a tunnel of %s has narrowed", h.Name)
+		}
+	}
 	if n := c.rebuilt() - before; n > 1 {
 		return fmt.Errorf("%d handshakes and failovers", n)
 	}

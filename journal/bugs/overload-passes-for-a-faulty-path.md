@@ -1,10 +1,23 @@
-# Open: an overloaded hub's sound paths can pass for dead or narrow
+# An overloaded hub's sound paths passed for dead or narrow
 
 **Found by** a model, which ran `TestOverloadedServerIsNoFault` on 30 seeds. Seed 29 failed.
 
 **How it shows.** All of a hub's datagrams wait in one full queue. Its 60 peers counted two failovers or handshakes in 8 s, where one is allowed.
 The log has a path that is called dead, several moves for lost long packets, and tunnels that narrow to 600 bytes.
 
-**Cause,** by reading: the queue can drop a whole run of probes while it passes others. No fix was tried.
+**Causes.** A full queue takes the start of a burst and drops the rest.
 
-**Test.** `TestOverloadedServerIsNeverAFault` is an expected failure. A change to path control redraws its seed.
+1. The search for a path's width sent its sizes from the shortest up. So the queue dropped just the long ones, and a test that takes loss to be blind to order found that conclusive. 600 bytes is the second size.
+2. Four full-size probes that were lost in a row moved a lane to any path that passed one, and four small ones in one burst confirmed a path as dead.
+
+**Fixes.** The longest sizes leave first. While the base's round trip is 100 ms above its least, a path that seems narrow is left only for one that answers a run with no loss, as was the rule toward Nebula, and a path that has been left is probed one datagram at a time.
+
+| In each run, on average | Directions narrowed, of 120 | Needless moves | Handshakes and failovers |
+|---|---|---|---|
+| Before, 20 seeds | 3.2 | 4.6 | 1.0 |
+| The first fix, 20 seeds | 0 | 4.8 | 0.6 |
+| Both, 30 seeds | 0 | 0.3 | 0.3 |
+
+No path was called dead in the last row. What it counts is the hub's call to its lighthouse, whose answers the queue had dropped. A few lanes still leave a path that has been silent for 700 ms.
+
+**Tests.** `TestOverloadedServerIsNeverAFault`, and `TestOverloadedServerIsNoFault`, which now also forbids a narrowed tunnel. Both failed before.
