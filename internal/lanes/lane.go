@@ -34,8 +34,7 @@ type lane struct {
 	// droppedAt is when a report last showed data missing.
 	droppedAt mono.Time
 
-	// classMoves spaces out the moves that a dropped class calls for.
-	classMoves path.Backoff
+	classes classCheck
 	// tailsDue says that it has tails to repeat.
 	tailsDue bool
 
@@ -86,7 +85,6 @@ type legState struct {
 	// dropped says that data was lost since the last tick.
 	dropped bool
 	ecn     ecnCheck
-	classes classCheck
 	// suspicions spaces out the tests that lost data calls for.
 	suspicions path.Backoff
 	// proofProbes counts those of a path.ProofRun that have been sent.

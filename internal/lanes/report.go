@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"slices"
 	"time"
 
 	"laneway/internal/mono"
@@ -98,6 +99,10 @@ func (r *reporter) heardReport(msg *wire.Report, arrived, now mono.Time) {
 	}
 	for _, echo := range msg.Echoes {
 		held := min(max(time.Duration(msg.Sent-echo.Arrived), 0), path.MaxQueue)
+		if slices.ContainsFunc(r.lanes, func(l *lane) bool { return l.judgeClasses(echo.ID, now) }) {
+			r.host.Budget.Answered(0)
+			continue
+		}
 		id := r.manager.IDOf(echo.ID)
 		probe, ok := r.manager.Answer(id, held, arrived, now)
 		if !ok {
@@ -109,9 +114,6 @@ func (r *reporter) heardReport(msg *wire.Report, arrived, now mono.Time) {
 		r.inbound.Bound(probe.Path.RTT.Latest, now)
 		r.paths.Answered(probe.Path.Route, now)
 		r.mtu.answered(&probe)
-		for _, l := range r.lanes {
-			l.judgeClasses(&probe, now)
-		}
 		if probe.Proof && !probe.Long { // so many at one instant would outweigh the trains
 			continue
 		}

@@ -59,6 +59,26 @@ func (s *sender) others() []*sender {
 	return s.classes.legs
 }
 
+// Class is the datagrams of a leg that have one DSCP.
+type Class struct {
+	TOS  uint8
+	Sent uint64
+}
+
+// Classes returns those of the current leg, or nil unless it has carried more than one.
+func (l *Lane) Classes() []Class {
+	s := l.tx.Load()
+	others := s.others()
+	if len(others) == 0 || len(others) == 1 && s.next.Load() == 0 {
+		return nil
+	}
+	all := []Class{{s.class, s.next.Load()}}
+	for _, leg := range others {
+		all = append(all, Class{leg.class, leg.next.Load()})
+	}
+	return all
+}
+
 // mainClass is the class of the latest heavy flow, or failing that of the latest light one.
 type mainClass struct {
 	class atomic.Uint32

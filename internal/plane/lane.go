@@ -220,12 +220,6 @@ func (l *Lane) Sent() Sent {
 	return sent
 }
 
-// HasClasses reports whether the current leg has carried more than one DSCP.
-func (l *Lane) HasClasses() bool {
-	s := l.tx.Load()
-	return len(s.others()) > 1 || len(s.others()) == 1 && s.next.Load() > 0
-}
-
 func (s *sender) sent() uint64 {
 	if s == nil {
 		return 0

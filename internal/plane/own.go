@@ -52,9 +52,15 @@ const ControlOverhead = 8
 
 // SendControl sends a lane control message, and returns when it left.
 func (t *Tunnel) SendControl(path Path, body []byte, now mono.Time) mono.Time {
+	return t.SendControlAs(t.controlClass(&path), path, body, now)
+}
+
+// SendControlAs is SendControl in the Class that has a TOS.
+func (t *Tunnel) SendControlAs(tos uint8, path Path, body []byte, now mono.Time) mono.Time {
 	own := &t.plane.own
-	// Only the control goroutine uses own.body.
+	// Only the control goroutine uses own.body, and the class of control.tx.
 	own.body = append(binary.BigEndian.AppendUint64(own.body[:0], t.epoch.id), body...)
+	t.control.tx.class = tos
 	return t.message(t.control.tx, &path, wire.Header{Type: wire.TypeLaneControl, Reserved: t.flags(&path)}, own.body, now)
 }
 
@@ -71,9 +77,7 @@ func (t *Tunnel) message(s *sender, path *Path, h wire.Header, body []byte, now 
 	if h.Type == wire.TypeTest && h.Subtype == wire.SubtypeTestRequest { // every request is sealed here or by Drain
 		body = body[:min(len(body), int(wire.MaxLabel))]
 	}
-	if s == t.control.tx {
-		c.tos = t.controlClass(path)
-	}
+	c.tos = s.class
 	w.seal(s, c, h, body)
 	left := w.io.Now()
 	w.submit(s, c, now)

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 )
 
@@ -65,6 +64,21 @@ func TestPathThatDropsARareClassIsLeft(t *testing.T) {
 		faulty := rare.Link
 		s.Net.Tap = func(d sim.Datagram) bool { return d.DSCP != expeditedClass || s.Net.LinkOf(d.From, d.To) != faulty }
 		s.run(4 * promise)
-		knownbug.Sometimes(s, "one-class-is-dropped", stalledOver(second+promise, rare))
+		s.check(stalledOver(second+promise, rare))
+	})
+}
+
+// The heavy flow's packets that arrive just after a probe would hide so few in a report's sum.
+func TestPathThatDropsAClassIsLeftBeforeItsNextPacket(t *testing.T) {
+	withCallBesideAHeavyFlow(t, func(s scene, call, _ *sim.Flow) {
+		call.Stop()
+		s.AddFlow(call.From, call.To, ms/10, 200)
+		rare := s.AddFlow(call.From, call.To, 2*second, 200)
+		rare.DSCP = expeditedClass
+		s.run(2*second + 100*ms)
+		faulty := rare.Link
+		s.Net.Tap = func(d sim.Datagram) bool { return d.DSCP != expeditedClass || s.Net.LinkOf(d.From, d.To) != faulty }
+		s.run(promise)
+		s.nothingLost([]*sim.Flow{rare})
 	})
 }

@@ -19,13 +19,20 @@ With a lane or two beside the base, or the usual eight, the call resumed in time
 
 **Rejected.** Keeping classes on separate lanes. Light flows share the base, and so does everything with `lanes.count: 0`. A report for each class would work, but changes the wire.
 
-**Fix.** Probes stay as they are. On a lane with several classes, one every 200 ms asks for a report. What left before it and is still unreported is a class's queue, its last packets, or all that it has sent.
+**First fix.** Probes stay as they are. On a lane with several classes, one every 200 ms asks for a report. What left before it and is still unreported is a class's queue, its last packets, or all that it has sent.
 Only the last keeps rising. After four rises with no fall, the lane takes any other path that works, with back-off up to 30 s.
 
 **Result.** The call resumes in time with 16 seeds of 16, and the heavy flow loses nothing. Where every path drops the class, the lane comes to move at most twice a minute, and again loses nothing. With 1% of plain loss it does not move.
 
-**Limit,** by reading. A class that sends under about two packets a second takes over 3 s to be noticed.
+**Its limit.** A class that sent under about two packets a second took over 3 s to be noticed.
 
-**Tests.** `TestPathThatDropsOneClassIsLeft`, which failed before, and the two beside it.
+**A failed attempt.** Call a class dropped once the shortfall has grown by just what that class has sent. It still lost three packets, since the heavy flow's packets that arrive between a probe and its report are in the sum too, and hide as many.
+By the same reasoning, the faster the heavy flow, the less the first fix could see.
 
-**Still open.** `TestPathThatDropsARareClassIsLeft` shows what is left, as an expected failure.
+**Fix,** in place of the first. Each class that a lane has carried in the last 5 s gets a probe of its own DSCP every 200 ms, if there are two or more. These probes are kept apart from the path's, so that their loss fails nothing else, which was the prototypes' fault.
+A class is dropped once others have been answered in five rounds and it has not. The lane then moves, with the same back-off.
+It remembers its classes, and tests the new path four times as fast. Without that, 3 seeds of 16 landed on the same link again and missed the 3 s.
+
+**Cost.** One small probe for each class in place of one for the lane. The wire is unchanged, so it works toward 0.2.0.
+
+**Tests.** `TestPathThatDropsOneClassIsLeft`, `TestPathThatDropsARareClassIsLeft` and `TestPathThatDropsAClassIsLeftBeforeItsNextPacket` pass on 40 seeds. The last two failed before.
