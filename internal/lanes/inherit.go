@@ -64,7 +64,6 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k.opener.attempt, k.opener.opened, k.opener.closed, k.opener.sent = a.Attempt, a.Opened, a.Closed, parse[*wire.LaneHandshake](a.Reply)
 	k.paths.Primary, k.mtu.Limit, k.mtu.Searched = t.Path(), max(0, a.MTU), now
 	k.mtu.Frames = a.FrameMTU
-	k.fitDevice()
 	k.summary.closedLost = a.ClosedLost
 	if peer.Frames { // before a thread can send in the other form
 		t.SetLaneFrames(true)
@@ -93,6 +92,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 			k.record.Arrived(l.path, 0, 0, l.timed)
 		}
 	}
+	k.fitDevice()
 	k.summary.toldLost, k.summary.txBefore = k.summary.lost(), k.summary.lost()
 	k.summary.peer.Lost, k.summary.rxBefore = a.PeerLost, a.PeerLost
 	k.publish(now)

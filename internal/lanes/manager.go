@@ -243,7 +243,11 @@ func (m *Manager) SetLinks(links *uplink.Set) { m.host.Links = links }
 
 // Reroute applies the links to a tunnel whose paths were chosen by old.
 func (m *Manager) Reroute(t *plane.Tunnel, old *uplink.Set, now mono.Time) {
-	if k := m.links[t]; k != nil && (k.pairs.obeyRoutes(old, now) || !slices.Equal(old.Offer(nil), m.host.Links.Offer(nil))) {
+	k := m.links[t]
+	if k == nil {
+		return
+	}
+	if k.fitDevice(); k.pairs.obeyRoutes(old, now) || !slices.Equal(old.Offer(nil), m.host.Links.Offer(nil)) {
 		k.paths.Expedite()
 		k.pairs.refreshPairs(now)
 		k.wake(now)

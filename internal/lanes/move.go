@@ -71,7 +71,7 @@ func (en *env) migrate(l *lane, to *path.Path, why string, drain time.Duration, 
 	if l.number == 0 {
 		en.moveMTU(to.Route, why == "")
 	}
-	if why == "" {
+	if en.fitDevice(); why == "" {
 		return
 	}
 	move := &Move{At: now, Lane: l.number, From: en.describe(from), To: en.describe(to), Reason: why}

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"math"
 	"slices"
 
 	"laneway/internal/mono"
@@ -14,8 +15,9 @@ type pathMTU struct {
 	// MTU is that of the base's link, in the peer's record. It holds for all the lanes.
 	*path.MTU
 	// device is the longest packet that the device may yield for the peer. room, unless 0, is the longest
-	// whose frame the hop to our relay carries whole. full is the lesser, or else Frames if that is longer.
-	device, room, full int
+	// whose frame the hop to our relay carries whole. link is the longest that fits every link of ours that a lane is on.
+	// full is the least of these, but Frames stands for device if it is longer.
+	device, room, link, full int
 	// passed is when something of the size in force last got through, on any path.
 	passed mono.Time
 	// unmeasured is when the tunnel left its relay for a way whose width is not yet known, or 0.
@@ -125,14 +127,18 @@ func (en *env) moveMTU(to plane.Path, newTunnel bool) {
 		*there = *en.mtu.MTU
 	}
 	en.mtu.MTU = there
-	en.fitDevice()
 }
 
 // fitDevice takes up the MTU of the peer's routes. Longer packets can still come, by a route that was added by hand, and
-// are sliced too: nothing longer is sent than is probed.
+// are sliced too: nothing longer is sent than is probed. What our own links would refuse needs no probe.
 func (en *env) fitDevice() {
-	en.mtu.device = en.host.MTU(en.tunnel)
-	if en.mtu.full = max(en.mtu.device, en.mtu.Frames); en.mtu.room != 0 {
+	en.mtu.device, en.mtu.link = en.host.MTU(en.tunnel), math.MaxInt
+	for _, l := range en.lanes {
+		if l.path != nil {
+			en.mtu.link = min(en.mtu.link, max(minMTU, en.host.Links.Room(l.path.Route)-wire.Overhead))
+		}
+	}
+	if en.mtu.full = min(max(en.mtu.device, en.mtu.Frames), en.mtu.link); en.mtu.room != 0 {
 		en.mtu.full = min(en.mtu.full, en.mtu.room)
 	}
 	en.publishMTU()
@@ -149,8 +155,10 @@ func (en *env) publishMTU() {
 
 // narrow returns the width of a path that is narrower than the peer's routes, or else 0.
 func (m *pathMTU) narrow() int {
-	if m.Limit < min(m.full, m.device) {
+	if m.Limit != 0 && m.Limit < min(m.full, m.device) {
 		return m.Limit
+	} else if m.link < m.device {
+		return m.link
 	}
 	return 0
 }

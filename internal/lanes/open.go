@@ -243,6 +243,7 @@ func (o *opener) closeLanes(now mono.Time) {
 		o.release(l)
 	}
 	o.lanes = []*lane{o.lanes[0]}
+	o.fitDevice()
 	o.forgetPaths()
 	o.sent, o.started, o.retry = nil, nil, path.Backoff{}
 }

@@ -65,7 +65,7 @@ func (ms *mtuSearch) fitHop() {
 func (ms *mtuSearch) fitFrames(now mono.Time) {
 	m, longest := &ms.mtu, ms.tunnel.LongestFrame()
 	wanted := max(longest, m.device+ms.tunnel.FrameOverhead())
-	if longest < m.device || wanted <= m.full || ms.relayed() || m.on != nil {
+	if longest < m.device || wanted <= max(m.device, m.Frames) || ms.relayed() || m.on != nil {
 		return
 	}
 	m.Limit, m.Searched, m.Frames = m.size(), now.Add(-raiseInterval), wanted

@@ -41,7 +41,7 @@ func List(overlay string) ([]uplink.Interface, error) {
 	interfaces := make([]uplink.Interface, len(links))
 	for i, link := range links {
 		a := link.Attrs()
-		ifc := uplink.Interface{Name: a.Name, Index: a.Index, Addrs: byLink[a.Index], Kind: kind(link, links), Carrier: a.RawFlags&unix.IFF_LOWER_UP != 0}
+		ifc := uplink.Interface{Name: a.Name, Index: a.Index, MTU: a.MTU, Addrs: byLink[a.Index], Kind: kind(link, links), Carrier: a.RawFlags&unix.IFF_LOWER_UP != 0}
 		if a.Name == overlay || runsOver(link, own, byLink[own]) {
 			ifc.Kind, ifc.Own = uplink.Overlay, a.Name == overlay
 		} else if len(ifc.Addrs) == 0 && a.MasterIndex != 0 { // a port of something else

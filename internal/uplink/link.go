@@ -37,6 +37,8 @@ type Interface struct {
 	Kind    Kind
 	Addrs   []netip.Addr
 	Carrier bool
+	// MTU is 0 if it is unknown.
+	MTU int
 	// Mbit is the speed of its port, or 0 if that is unknown.
 	Mbit int
 	// Member says that it is a card in a bridge or a bond, whose address it serves.
