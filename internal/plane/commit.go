@@ -274,12 +274,18 @@ func (r *receiver) noteFrame(d *datagram, ahead bool, now mono.Time) {
 	}
 }
 
+// waitsAtFirstGap leaves out a Nebula's messages and frames, whose wait would become that for a change of path.
+func (d *datagram) waitsAtFirstGap() bool {
+	t := d.rx.lane.tunnel
+	return d.isNebulaData() && !t.plane.cfg.AsNebula || carriesData(d.Header) && t.Laneway()
+}
+
 func (in *Inbound) sequence(r *receiver, d *datagram, now mono.Time) {
 	if d.Type == wire.TypeLaneControl { // takes any path, so has no order
 		in.laneControl(d, now)
 		return
 	}
-	switch arrival := r.sequence.Arrive(d.seq(), carriesData(d.Header) && r.lane.tunnel.Laneway(), now); {
+	switch arrival := r.sequence.Arrive(d.seq(), d.waitsAtFirstGap(), now); {
 	case d.Type == wire.TypeLaneData && in.streamData(r, d, now):
 		if arrival == order.Early {
 			r.sequence.Keep(d.seq(), holdCopy(&datagram{Header: d.Header}), now)

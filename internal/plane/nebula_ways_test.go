@@ -17,7 +17,7 @@ func (w *world) arriveBy(port int, all ...datagram) {
 		d.to.in.Open(plane.GSOBatch{Data: slices.Clone(d.data)}, d.from.via(port), w.now, w.now)
 		d.to.in.Commit(w.now)
 	}
-	w.pass(ms)
+	w.pass(2 * ms) // for the wait at a gap
 }
 
 // onTwoWays has a Nebula change to a tunnel that arrives by port 1, while port 0 holds the old one's last data.

@@ -1,11 +1,9 @@
 package plane_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/plane"
 )
 
@@ -36,16 +34,7 @@ func TestAPathsFirstReorderingLosesNothing(t *testing.T) {
 			w.pass(200 * ms)
 		}
 		swap(ms)
-		lost := int(s.sent) - s.received()
-		var symptom error
-		if lost > 0 {
-			symptom = fmt.Errorf("%d packets were lost", lost)
-		}
-		if !laneway {
-			knownbug.Always(t, "veth-reorders-beside-rps", symptom)
-		} else if symptom != nil {
-			t.Error(symptom)
-		}
+		s.expectLost(0)
 		swap(5 * ms) // only the first batch that comes too late is lost
 		swap(5 * ms)
 		s.expectLost(5)

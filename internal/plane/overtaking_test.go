@@ -2,6 +2,7 @@ package plane_test
 
 import (
 	"testing"
+	"time"
 
 	"laneway/internal/wire"
 )
@@ -53,12 +54,15 @@ func TestNebulaThatLeavesItsRelayLosesNothing(t *testing.T) {
 		w.flow()
 		flow.expectLost(0)
 
-		// From then on, loss delays nothing.
-		w.pass(200 * ms)
-		flow.send(1)
-		w.take()
-		flow.send(5)
-		w.flow()
-		flow.expectLost(1)
+		// From then on, a first loss delays only as on any path, and the next not at all.
+		for lost, wait := range []time.Duration{2 * ms, 0} {
+			w.pass(200 * ms)
+			flow.send(1)
+			w.take()
+			flow.send(5)
+			w.flow()
+			w.pass(wait)
+			flow.expectLost(1 + lost)
+		}
 	}
 }

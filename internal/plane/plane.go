@@ -89,6 +89,8 @@ type Config struct {
 	// DSCP is that of every datagram. With InheritDSCP it must be 0, and a Laneway peer's data has its flow's.
 	DSCP        uint8
 	InheritDSCP bool
+	// AsNebula is for a simulated Nebula, which must not wait at a first gap.
+	AsNebula bool
 	// Epoch is random, and tells this run of the daemon from the last.
 	Epoch uint64
 	NewIO func() IO

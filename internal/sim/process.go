@@ -81,9 +81,9 @@ func startProcess(h *Host) (*process, error) {
 	p.plane = plane.New(plane.Config{
 		Cipher: cfg.Cipher, Firewall: filter, Routes: route.New(id.Networks(), cfg.Tun, nil), Networks: id.Networks(),
 		Receivers: 1, Device: true, Epoch: w.Rand.Uint64(), Alarm: p.alarm, InheritDSCP: cfg.Listen.DSCP.Inherit,
-		BBRMinRTT: w.bbrMinRTT,
-		NewIO:     func() plane.IO { return p },
-		Notify:    func(e plane.Event) bool { p.events = append(p.events, e); return true },
+		BBRMinRTT: w.bbrMinRTT, AsNebula: h.Nebula,
+		NewIO:  func() plane.IO { return p },
+		Notify: func(e plane.Event) bool { p.events = append(p.events, e); return true },
 	})
 	p.plane.SetUnread(p.unread)
 	p.plane.SetCaps(cfg.Listen.RateCaps)

@@ -36,11 +36,15 @@ That was a surprise, as the lab had shown no cost for 1 ms at every gap. These a
 
 The rule that was kept holds a leg up for at most 2 ms a second.
 
-**Open, from a Nebula.** The wait is only for a Laneway's data. A Nebula's counter has gaps with no loss, as its tests go to addresses that may not answer, and waiting there broke two simulations.
+**From a Nebula.** The wait was at first only for a Laneway's data. A Nebula's counter has gaps with no loss, as its tests go to addresses that may not answer, and waiting there broke two simulations.
 A relay's renewal stalled a flow for 115 ms, as a message's wait became that for a change of path. Letting only data wait cured that.
 But an overflowing hub was then still sent 4% more probes, which passed its test's limit on 4 seeds of 12, against none. The simulation's Nebula runs our receiver, so that may not be real.
 It was later tried again, and the whole simulation passed, and that test on 12 seeds. Only a Nebula's data waited, and not its messages or relay frames.
-That was undone (c7e69ceb has it). Callers of an overflowing Nebula hub sent it 11,759 to 12,956 probes on ten seeds, against 11,300 to 11,976 without, and `TestOverflowingNebulaHubIsSentLittleMoreThanItsData` allows 12,500. Why is not traced.
+That was undone (c7e69ceb has it). Callers of an overflowing Nebula hub sent it 11,759 to 12,956 probes on ten seeds, against 11,300 to 11,976 without, and `TestOverflowingNebulaHubIsSentLittleMoreThanItsData` allows 12,500.
+
+That was the simulation's doing. Its overflowing hub is a Nebula played by our own receiver, so it too waited at each first gap, which no real Nebula does.
+With the wait off in simulated Nebulas alone, the ten seeds gave 11,300 to 11,976 again. So a Nebula's data now waits, though its messages and relay frames do not.
+A first loss then delays it by 2 ms, at most once a second. `TestNebulaThatLeavesItsRelayLosesNothing` and the helper `arriveBy` had to allow that.
 
 **What else is left.** A first reordering still costs a batch if it is by more than 2 ms, or comes within a second of a loss. The three scripts were not run again beside RPS.
 
