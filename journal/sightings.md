@@ -21,7 +21,7 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 - `TestOrderOfWholeAndFragmentedDatagrams` saw reordering once. It has passed in every full run since.
 - In 4 of 20 runs of `audit-chaos`, [TCP segments were lost beside `window_queue` drops](proving-a-change-of-tunnel.md#chaos), on paths that may not have been full.
 - In runs with upgrades, up to 0.04% of UDP to a relayed Nebula was lost.
-- In two runs of `audit-chaos`, a path that grew 100 ms longer was left as a dead one, and [its last 1 and 17 datagrams were lost](proving-a-change-of-tunnel.md#later-seeds).
+- In a run of `audit-chaos`, a path grew 100 ms longer while its sender was paused, and [its last 17 datagrams were lost](bugs/longer-path-loses-its-last-packets.md).
 - A slow peer behind a qdisc of 10,000 packets filled a shared send socket, and another peer lost 0.4 s. With 1,000 it did not.
 - The control of `check-verdict-loss` named loss in 8 of 24 verdicts, and with 0.2.0 in 3 of 16.
 - In a full run on busy cores, `TestRoutingTableIsObeyed` (seed 411133855) saw one datagram leave by a link over 2 s after its next hop was deleted. That case then passed 120 runs of 120, with 20 copies on 7 cores.

@@ -64,3 +64,45 @@ func TestPathThatIsLeftInALongStallLosesNothing(t *testing.T) {
 		knownbug.Always(s, "moves-lose-on-starved-cores", s.stall(600*ms))
 	})
 }
+
+// Its last packets then come as far apart as they were sent, and not all at once as after a stall.
+func TestPathThatIsLeftAsItGrowsLongerLosesNothing(t *testing.T) {
+	for _, delay := range []time.Duration{ms / 2, 5 * ms} {
+		eachSeed(t, 8, sim.Link{Delay: delay}, func(s scene) {
+			s.start()
+			s.w.Run(second)
+			for gap := 20 * ms; gap < 130*ms; gap += 3 * ms {
+				s.w.AddFlow(s.a, s.b, gap, 64)
+			}
+			longer := s.lengthen(125 * ms)
+			for range 20 {
+				s.w.Run(2*second + time.Duration(s.w.Rand.Int64N(int64(path.ReportInterval))))
+				longer[s.status().Base.LocalPort] = true
+			}
+			s.w.Run(second)
+			if !slices.ContainsFunc(s.status().Moves, func(m lanes.Move) bool { return m.Reason == string(path.Silent) }) {
+				s.Errorf("no path was left: %+v", s.status().Moves)
+			}
+			if late := s.b.PlaneStats().Drops[plane.DropLate]; late > 0 {
+				s.Errorf("%d datagrams were late", late)
+			}
+		})
+	}
+}
+
+// lengthen delays all that a sends from the ports that are put in a set.
+func (s scene) lengthen(by time.Duration) map[uint16]bool {
+	ports, passing := map[uint16]bool{}, false
+	s.w.Net.Tap = func(d sim.Datagram) bool {
+		if passing || d.From.Addr() != s.a.Public || !ports[d.From.Port()] {
+			return true
+		}
+		s.w.After(by, func() {
+			passing = true
+			s.w.Net.Send(d)
+			passing = false
+		})
+		return false
+	}
+	return ports
+}

@@ -31,7 +31,7 @@ func (w *writer) move(f *flow, t *Tunnel, leg *sender, now mono.Time) (m ending,
 	case silence > arrived:
 		wait = wire.WaitFor(0) // which lasts until the receiver has read its sockets
 	default:
-		wait = f.leg.wait(now)
+		wait = f.leg.wait(f.seen, now)
 		due = wait != 0
 	}
 	if f.stream != nil {
@@ -41,7 +41,7 @@ func (w *writer) move(f *flow, t *Tunnel, leg *sender, now mono.Time) (m ending,
 		case rest.GivenUp: // so it may never reach an end, and a marker on one leg would pass what the others have brought
 			wait, due = wire.WaitFor(rest.Transit), false
 		case rest.End != 0:
-			wait, due, m.streamEnd = max(f.leg.wait(now), wire.WaitFor(rest.Transit)), true, rest.End
+			wait, due, m.streamEnd = max(f.leg.wait(f.seen, now), wire.WaitFor(rest.Transit)), true, rest.End
 		}
 	}
 	f.tunnel, f.leg, f.wait, f.moved, f.ending = t, leg, wait, now, nil

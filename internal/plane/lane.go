@@ -22,6 +22,8 @@ const (
 	wornLeg = math.MaxUint16 - 1024*wire.LegClasses
 	// usualDrain is how long a receiver may wait for a leg that nothing is known to be wrong with.
 	usualDrain = 250 * time.Millisecond
+	// longerPath is how much delay a path may gain, be left for it, and still lose nothing. It is just short of a wire.Wait.
+	longerPath = 127 * time.Millisecond
 )
 
 // Lane is one session of a tunnel. Each direction runs as a series of legs, and
@@ -183,6 +185,7 @@ func (l *Lane) newLeg(leg uint16, path Path) *sender {
 func (l *Lane) Retire(drain time.Duration) { l.tx.Load().retire(drain) }
 
 // AwaitUntil makes the receiver wait for the current leg until a time, however short the drain that it is retired with.
+// A packet that leaves before then is also given longerPath.
 func (l *Lane) AwaitUntil(until mono.Time) {
 	s := l.tx.Load()
 	s.awaited.touch(until)

@@ -60,11 +60,15 @@ func (s *sender) retire(drain time.Duration) {
 	}
 }
 
-// wait returns how long the receiver should wait for s, if a flow leaves it now.
-func (s *sender) wait(now mono.Time) wire.Wait {
-	wait := wire.Wait(s.drain.Load())
-	if left := s.awaited.get().Sub(now); left > wait.Duration() {
-		return max(wait, wire.WaitFor(left/2)) // the longest that ends in time
+// wait returns how long the receiver should wait for s, if a flow that last sent at one time leaves it now.
+func (s *sender) wait(last, now mono.Time) wire.Wait {
+	wait, awaited := wire.Wait(s.drain.Load()), s.awaited.get()
+	if left := awaited.Sub(now); left > wait.Duration() {
+		wait = max(wait, wire.WaitFor(left/2)) // the longest that ends in time
+	}
+	// A stalled path brings all that it has at once. One that has grown longer brings each packet as late as the first.
+	if left := last.Add(longerPath).Sub(now); left > 0 && last < awaited {
+		wait = max(wait, wire.WaitFor(left))
 	}
 	return wait
 }

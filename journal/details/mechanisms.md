@@ -212,7 +212,7 @@ A turn fires at most 128 timers of each queue, and what concerns every tunnel ta
 ## Order, case by case
 
 A path that has failed may only have stalled, so a move off it has a Marker too. Its Wait is the longest that ends before the leg's oldest unacknowledged
-datagram is 215 ms overdue, or after that at most 32 ms. A flow that has been silent for 1.5 s moves with no Marker and the shortest Wait, and after 4 s with none.
+datagram is 215 ms overdue, or after that at most 32 ms. If a flow's last packet left before then, it also lasts until that is 127 ms old. A flow that has been silent for 1.5 s moves with no Marker and the shortest Wait, and after 4 s with none.
 
 | Case | What keeps order | Lost |
 |---|---|---|
