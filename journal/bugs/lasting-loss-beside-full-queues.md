@@ -66,6 +66,24 @@ Every leg was later paced as a trial, UDP and frames included, with bursts of th
 **That confirms the first trace, but is no fix.** The rate was written in, and a leg with only light flows has no window from which to learn one. As built it caps every lane at 24 Mbit/s.
 Learning the rate was not tried. Nor would pacing help where other hosts fill the queue.
 
+## An attempt that needs no rate
+
+A backlog of N packets after a pause of P came in at N/P, which the paths were carrying. So a host can catch up at a multiple of that, and know nothing of them.
+This was tried in the simulated host's own read loop (`experiments/slow-flows/catch-up.patch`).
+
+| 12 seeds of that scene | Flows over the checker's limit |
+|---|---|
+| As it is | 54 |
+| The device's backlog is read over P/4, or P/12 | 10, 16 |
+| So is the sockets' | 0, 0 |
+
+The sockets' backlog matters too. The likely reasons are that a relay passes it on, and that acknowledgements release more data. The longest stall was 2.0 s with P/4 and 1.3 s with P/12.
+
+**That cures the first trace in simulation, but was not built.** The simulation knows P and N. A real thread must tell a pause from an idle wait, and a TUN queue gives neither its length nor a packet's age.
+A host that is behind for want of CPU must not be slowed further, either. The next step is to estimate N from the rate before the pause, in `internal/pump`.
+
+A first trial spaced the simulation's deferred steps, and changed nothing: one step reads a whole queue.
+
 ## Is it a regression?
 
 [The sixth check](../closing-check-6.md#lanelab-chaos) saw such misses only with the later build. A model ran its seed 990498171 once with each build, side by side on starved cores, for 70 s with faults of paths and links.

@@ -16,8 +16,10 @@ With six copies on five cores, beside a full CI run, 60 runs of 60 then passed.
 - A limit on how late it may be. A starved thread is later than any limit.
 - To judge it by all flows between its two addresses. Those are on several threads too.
 - To hold it until its first comes. That may have gone by another gateway, and then never does.
+- To drop it if a counter just below is still missing, as for a Laneway. A slower thread and Nebula's tests to dead addresses leave such gaps too, and a fragment whose first went by another gateway is of use.
+  That would lose whole datagrams, to keep order for fragments that no program receives. This was only reasoned.
 
 **What is left.** Suppose that a path reorders for the first time, delays only a later fragment, and has lost its first. That looks the same on the wire as a slow thread, so it leaves the device late. The same goes for one that comes early.
-No program receives it, since its datagram is never whole. The older test had just this case, which is now an expected failure.
+A Nebula's data now [waits 2 ms at a first gap](veth-reorders-beside-rps.md), so it must be later than that. No program receives it, since its datagram is never whole. The older test had just this case, which is now an expected failure.
 
 **Tests.** In `internal/plane`: `TestAFragmentThatAnotherOfNebulasThreadsPassesIsDelivered`, `TestANebulasLateFragmentIsDroppedThoughItsFirstIsUnknown`, and `TestAPathsFirstReorderingDeliversNoFragmentLate` for what is left.
