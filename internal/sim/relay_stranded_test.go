@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"laneway/internal/compat"
 	"laneway/internal/sim"
@@ -18,6 +19,15 @@ func TestStoppingRelayEndsOnlyATunnelThatItsNebulaWouldKeepInVain(t *testing.T) 
 		s.AddFlow(p.callee, p.caller, 50*ms, 100)
 	}
 	toCaller := func(s scene, p pair) { s.AddFlow(p.callee, p.caller, 50*ms, 100) }
+	// The relay cannot tell a stream that has ended from one that no longer reaches it.
+	ended := func(ago time.Duration) func(scene, pair) {
+		return func(s scene, p pair) {
+			flow := s.AddFlow(p.callee, p.caller, 50*ms, 100)
+			s.run(5 * second)
+			flow.Stop()
+			s.run(ago)
+		}
+	}
 	for name, c := range map[string]struct {
 		before                 func(scene, pair)
 		lanewayAnswers         bool
@@ -28,6 +38,8 @@ func TestStoppingRelayEndsOnlyATunnelThatItsNebulaWouldKeepInVain(t *testing.T) 
 		"after its renewal":     {before: func(s scene, p pair) { s.renew(p.hub, p.caller) }, callerTold: true, calleeTold: true},
 		"busy":                  {before: busy, callerTold: true},
 		"a stream to a caller":  {before: toCaller},
+		"just after one":        {before: ended(0)},
+		"long after one":        {before: ended(time.Minute), callerTold: true, calleeTold: true},
 		"idle, with a Laneway":  {before: idle, lanewayAnswers: true, callerTold: true},
 		"a Laneway calls again": {before: busy, lanewayAnswers: true},
 	} {
@@ -40,7 +52,7 @@ func TestStoppingRelayEndsOnlyATunnelThatItsNebulaWouldKeepInVain(t *testing.T) 
 				s.run(20 * second)
 				s.want(caller.Peer(callee).Initiator, "the other host has called")
 				c.before(s, pair{hub, caller, callee})
-				s.run(20 * second)
+				s.run(10 * second)
 				type notice struct {
 					to    netip.AddrPort
 					index wire.Index

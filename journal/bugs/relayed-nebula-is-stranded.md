@@ -95,7 +95,9 @@ The end that called keeps only the relay of the first answer, and can call again
 | Idle for 5 s | Both |
 | Busy, and both are Nebulas | The caller. If both called, Nebula would send its queue behind later packets |
 | Busy, and a Laneway answered | Nobody, as the Laneway calls |
-| Data has gone only to the caller for 1.2 s, or the other end sends by another relay and the caller is quiet | Nobody. The caller would not call again |
+| Data has gone only to the caller for 1.2 s, within the last 20 s, or the other end sends by another relay and the caller is quiet | Nobody. The caller would not call again |
+
+At first such a stream protected its tunnel for only 5 s. That tester's script then showed a stream that was cut off from its relay, and so looked idle there. When the relay stopped, it no longer resumed by the other.
 
 A replaced hop is now tested though it is idle, and its idle ways end if their pair is told. A renewed Nebula's ways wait for the new hop's confirmation.
 
@@ -115,3 +117,5 @@ The relay would have to keep each pair on disk. That was not built.
 
 With recv_errors off, a Nebula that alone was paused for 45 s still waits 13 to 17 s.
 By reading, so does an idle Nebula that had answered a Laneway's call, as the relay cannot tell whether that Laneway has moved to another relay. So does one whose peer crashes behind a Nebula relay with no state directory.
+
+A stream to a Nebula that only receives, and lists no relay, still ends within 20 s of the loss of that Nebula's relay. Its test replies have no way, and the sender cannot call.

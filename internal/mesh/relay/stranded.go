@@ -33,14 +33,13 @@ func (r *Manager) stranded(e *Entry, now mono.Time) []*Entry {
 	if callee.relay.Inner().Index == 0 { // it sends by another relay
 		received = now
 	}
-	switch idle := now.Sub(max(sent, received)) >= idleTime; {
-	case idle && r.mayTell(callee):
-		return []*Entry{caller, callee}
-	case idle:
-		return []*Entry{caller}
-	case received.Sub(sent) > oneWayAfter:
+	quiet, byNebula := now.Sub(max(sent, received)), callee.tunnel.Quirks().KeepsTunnelWithNoRelay
+	switch {
+	case byNebula && received.Sub(sent) > oneWayAfter && quiet < r.Patience(e.tunnel): // the stream may only have ceased to reach this relay
 		return nil
-	case callee.tunnel.Quirks().KeepsTunnelWithNoRelay: // if both were to call, Nebula would send what it has queued behind later packets
+	case quiet >= idleTime && r.mayTell(callee):
+		return []*Entry{caller, callee}
+	case quiet >= idleTime || byNebula: // if both of a busy pair were to call, Nebula would send what it has queued behind later packets
 		return []*Entry{caller}
 	}
 	return nil // a Laneway calls unasked
