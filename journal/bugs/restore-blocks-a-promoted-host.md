@@ -8,10 +8,13 @@
 Once a policy's grants were merged, the script passed. But no policy has the grant of an ephemeral host, or one from 0.2.0, and after a failover the directory can bring the certificate first.
 With `--trust-database` the grant came back, but the row kept its old certificate, which the host was then sent.
 
-**Fix.** A database that may be old records such a certificate, and judges it as the round ends. A host that shows the certificate of a grant which is later than its row keeps it.
+**Fix.** A database that is known to be old records such a certificate, and judges it as the round ends. A host that shows the certificate of a grant which is later than its row keeps it.
 
-**Cost.** While a round waits, a group that `nebula-cert` has added for a joined host is not yet blocked.
+**Tried.** The first fix waited in every round, and for demotions too. A tester, a model, then kept a lost group after a plain restart with a lighthouse down (`v-fleet-lighthouse-down-lets-a-lost-group-in`).
+Only an ephemeral host's certificate now waits in such a round, and a demotion never does.
+
+**Cost.** While a restored database waits for a lighthouse, a group that `nebula-cert` has added for a joined host is not yet blocked.
 
 **Considered.** Signing anew from the policy's grant would also serve a host that has expired meanwhile. But that grant is the union over a machine's keys, and could give more than the operator chose.
 
-**Tests.** `TestAnOldRowDoesNoHarmToAPromotedHost`, `TestAGroupThatNoLedgerHasGrantedIsBlockedAsTheRoundEnds`, `TestAnOldDatabaseBlocksNoHostForAGroup` and `TestTrustDatabaseTakesNoGroupFromARunningHost`.
+**Tests.** `TestAnOldRowDoesNoHarmToAPromotedHost`, `TestAGroupThatNoLedgerHasGrantedIsBlockedAsTheRoundEnds`, `TestAnotherToolsCertificateIsJudgedWhileALighthouseIsAwaited`, `TestAnOldDatabaseBlocksNoHostForAGroup` and `TestTrustDatabaseTakesNoGroupFromARunningHost`.

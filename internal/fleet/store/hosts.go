@@ -122,12 +122,12 @@ func (tx *Tx) PutHost(h *Host) error {
 }
 
 // withhold marks the certificates that have a group which their host is denied. Hosts never forget an entry of the blocklist,
-// so a database that may be old leaves that to EndRound: a command that it has lost may have granted the group.
+// so an old database leaves that to EndRound: a command that it has lost may have granted the group.
 func (tx *Tx) withhold(h *Host) error {
 	if !slices.ContainsFunc(h.Issued, h.awaitsJudgement) {
 		return nil
 	}
-	if old, err := tx.mayBeOld(); err != nil || old {
+	if wait, err := tx.mayLackGrant(h); err != nil || wait {
 		return err
 	}
 	for i, c := range h.Issued {

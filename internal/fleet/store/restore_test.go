@@ -10,6 +10,7 @@ import (
 	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/fleet/policy"
+	"laneway/internal/pki"
 	"laneway/internal/pki/pkitest"
 )
 
@@ -79,4 +80,30 @@ func TestARestoreLeavesASpotHostTheTimeToRenew(t *testing.T) {
 			t.Errorf("it lapses at %d, and the fleet has forgotten up to %d, but kept is %v", lapses, forgotten, kept)
 		}
 	}
+}
+
+func TestAnotherToolsCertificateIsJudgedWhileALighthouseIsAwaited(t *testing.T) {
+	now := pkitest.NotBefore.Add(time.Hour)
+	h, wider := member("render", "admin")
+	rowAfter(t, h, func(tx *Tx) error {
+		must(tx.BeginRound())
+		h.Learn(wider, now)
+		err := errors.Join(tx.SetRestored(false), tx.PutHost(h))
+		if list := must(tx.PolicyBlocklist(now)); !slices.Equal(list, []string{h.Find(wider[0]).Fingerprint}) {
+			t.Errorf("after a plain restart the blocklist is %q", list)
+		}
+		return err
+	})
+
+	h, narrower := member()
+	first, ca := h.Current.Fingerprint, must(pki.NewSigner(cert.TBSCertificate{Name: "ca", Version: cert.Version2}, now, time.Hour))
+	narrower[0] = must(ca.Sign(pki.Subject(narrower[0]), now, time.Minute)) // which begins later
+	rowAfter(t, h, func(tx *Tx) error {
+		h.Learn(narrower, now)
+		err := tx.PutHost(h)
+		if list := must(tx.PolicyBlocklist(now)); !slices.Equal(list, []string{first}) {
+			t.Errorf("after a demotion in an old database the blocklist is %q", list)
+		}
+		return err
+	})
 }

@@ -114,7 +114,11 @@ func (h *Host) Learn(certs []cert.Certificate, now time.Time) {
 		replaces = expired(held, now) && (replaces || covers(held, certs))
 	}
 	if both := h.WithPartner(certs, now); replaces || len(both) > len(held) && len(certs) == 1 {
+		before := *h
 		h.Assign(both, begins(both), Seen)
+		for i, c := range h.Issued { // a demotion waits for no ledger
+			h.Issued[i].Withheld = c.Withheld || h.exceeds(c) && !before.exceeds(c)
+		}
 	}
 }
 

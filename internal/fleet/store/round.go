@@ -31,12 +31,12 @@ func (tx *Tx) Round() (Round, error) {
 	return *r, err
 }
 
-// mayBeOld reports whether the database has to catch up. One on which no authority has run does not, unless it is a backup.
-func (tx *Tx) mayBeOld() (bool, error) {
+// mayLackGrant reports whether a ledger could still bring a later Grant of a host. Until the database is known to be old, the host's own
+// policy would have shown that. No policy has an ephemeral host's, but nor does another tool sign for one.
+func (tx *Tx) mayLackGrant(h *Host) (bool, error) {
 	round, roundErr := tx.Round()
-	last, ballotErr := tx.ballot()
 	restored, err := tx.Restored()
-	return restored || !round.Over && last.Round != "", cmp.Or(roundErr, ballotErr, err)
+	return restored || !round.Over && h.Ephemeral(), cmp.Or(roundErr, err)
 }
 
 // BeginRound puts a new round in the place of the latest.
