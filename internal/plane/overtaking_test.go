@@ -1,9 +1,12 @@
 package plane_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
+	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
@@ -26,6 +29,40 @@ func TestRelayWaitsForTheFramesThatATestOvertakes(t *testing.T) {
 	w.pass(10 * ms)
 	w.flow()
 	flow.expectLost(0)
+}
+
+// A Nebula's frames take a new hop at once. Its counters there say nothing of what the old one still has on its way.
+func TestNebulasFramesOnANewHopWaitForThoseOnTheOld(t *testing.T) {
+	w := newWorld(t)
+	a, r, b := w.start(1), w.start(2), w.start(3)
+	ar, ra := w.entries(a, r, 9)
+	br, rb := w.entries(b, r, 9)
+	ra.ForwardTo(rb)
+	p := w.handshake(a, b, false, ar.Path(), br.Path()).promote()
+	flow := newStream(a, b)
+	flow.sendPaced(10)
+	w.flow()
+	w.pass(2 * time.Second)
+	flow.sendPaced(10)
+	slow := w.take()
+
+	atA, atRelay := w.entries(a, r, 8)
+	atRelay.ForwardTo(rb)
+	p.ab.SetPath(atA.Path())
+	flow.sendPaced(10)
+	w.flow()
+	w.pass(15 * ms)
+	w.flow()
+	w.arrive(slow...)
+	w.flow()
+	w.pass(time.Second)
+	w.flow()
+	var symptom error
+	if late := b.Stats().Drops[plane.DropLate]; late > 0 {
+		symptom = fmt.Errorf("%d packets were dropped as late", late)
+	}
+	flow.expectLost(int(b.Stats().Drops[plane.DropLate]))
+	knownbug.Always(t, "new-hop-overtakes-the-old", symptom)
 }
 
 // Nebula goes direct as soon as it hears us that way, with or without a test to answer.

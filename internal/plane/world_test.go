@@ -305,18 +305,20 @@ func (p *pair) use(lane int) {
 
 // relay gives a and b paths to each other through r. An entry takes its hop's index, as they share a key.
 func (w *world) relay(a, r, b *host) (toB, toA plane.Path) {
-	entries := func(end *host) (atEnd, atRelay *plane.Relay) {
-		hop := w.connect(end, r, false, 9)
-		atEnd, atRelay = must(end.AddRelay(hop.ab, netip.Addr{}, hop.ab.LocalIndex())), must(r.AddRelay(hop.ba, netip.Addr{}, hop.ba.LocalIndex()))
-		atEnd.SetRemote(hop.ba.LocalIndex())
-		atRelay.SetRemote(hop.ab.LocalIndex())
-		return atEnd, atRelay
-	}
-	ar, ra := entries(a)
-	br, rb := entries(b)
+	ar, ra := w.entries(a, r, 9)
+	br, rb := w.entries(b, r, 9)
 	ra.ForwardTo(rb)
 	rb.ForwardTo(ra)
 	return ar.Path(), br.Path()
+}
+
+// entries makes a new hop from an end to a relay, and a relay entry at each side of it.
+func (w *world) entries(end, r *host, port int) (atEnd, atRelay *plane.Relay) {
+	hop := w.connect(end, r, false, port)
+	atEnd, atRelay = must(end.AddRelay(hop.ab, netip.Addr{}, hop.ab.LocalIndex())), must(r.AddRelay(hop.ba, netip.Addr{}, hop.ba.LocalIndex()))
+	atEnd.SetRemote(hop.ba.LocalIndex())
+	atRelay.SetRemote(hop.ab.LocalIndex())
+	return atEnd, atRelay
 }
 
 // burst is enough of a stream's packets to make it heavy.

@@ -20,3 +20,4 @@ Each straggler renews its own flow's wait, which saves a dense flow. That is why
 **What is left.** A path that gains more can still lose a slow flow's last packet. Seed 7113, whose sender was also paused, was not repeated.
 
 **Test.** `TestPathThatIsLeftAsItGrowsLongerLosesNothing` in `internal/lanes`. Each of its six runs dropped 7 to 40 datagrams before.
+Real daemons on paths of 5 ms that gained 110 ms lost nothing with either build, in two runs each. So only the simulation shows the fix to work.

@@ -1,0 +1,37 @@
+# `audit-chaos` on 20 fresh seeds, with every drop logged
+
+The checker reports any loss that its network did not cause, but an upgrade clears a daemon's counts. So most reports could not be traced.
+A model ran seeds 88101 to 88120 once each, with the script's own choice of fleet and faults, two at a time on four cores. The build was 94fd3903 with one addition: each drop logged its reason, its callers and, for a stream, the state of its window.
+
+**Twelve were clean. Laneway reordered nothing in any. It dropped good packets as late in two, and its windows dropped TCP on paths that were not full in two, and once in a third.**
+
+| Seed | Reported | Cause |
+|---|---|---|
+| 88102 | Stalls of up to 5.5 s, and reordering at a Nebula | A Nebula behind a random-port NAT, with seven paths dead. Its path swapped datagrams |
+| 88104 | TCP lost | `window_queue`, on paths of 15 Mbit/s, which its transfers can fill |
+| 88108 | TCP lost between Laneways | `window_queue`, at a round trip of 640 ms, after upgrades of the sender and a pause of its peer |
+| | UDP and TCP lost with a relayed 1.6.1 | Began 1.3 s after its relay renewed, which fits [a known bug](bugs/relays-renewal-loses-with-nebula-1-6.md) |
+| 88109 | TCP lost | `window_queue`, at a round trip of 350 ms: before any fault, and after the relay's upgrade |
+| 88111 | Reordering at a Nebula | Its path swapped datagrams |
+| 88112 | Loss from a relayed Nebula | [New, and open](bugs/new-hop-overtakes-the-old.md) |
+| | 39 datagrams between Laneways, 2.5 s after one renewed | No Laneway logged a drop. One of the two relays was a 1.6.1. Not traced |
+| | 6 TCP segments | `window_queue`, as paths grew 40 ms longer |
+| 88113 | Loss from a relayed Nebula | The same new bug |
+| 88119 | Stalls of up to 9.6 s, nearly all with a Nebula | 2% loss, and flapping or dead paths at a round trip of 280 ms. Not traced |
+
+## TCP that is lost at an upgrade or a reload
+
+A tester, also a model, had seen this with its own seeds. These runs were on a machine with a load of 40 to 70.
+
+| Seed | Build | Result |
+|---|---|---|
+| 930002 | Before and after [the fix for our own link's MTU](bugs/longer-than-our-own-link.md) | UDP lost at an upgrade that raised `tun.mtu`. Then clean |
+| 940007, and 1 with random MTUs | After | Clean |
+| 950009 | Before | Clean. The tester's run lost 34 segments, which is its sender's count of `window_queue` |
+| 910001 with three hosts of this build, 920002 | Logging | TCP lost |
+| 902 | Logging | TCP lost between Laneways. Also loss with a relayed 1.6.1 after its relay's renewals, and one datagram at a rate cap of a relay |
+
+Wherever the log was read against TCP that was lost between Laneways, it had a `window_queue` drop: the flow's queue was longer than its window could send in 200 ms and two round trips. None was a handover's loss or a late drop.
+The windows were of two kinds. Some had just begun, on a new leg or in a new process. Others had shrunk to 9 to 20 kB, after a path grew longer or on the overloaded machine, presumably as that delay passed for a queue.
+
+TCP sends those segments again, so this costs speed. It was not changed. A longer queue would hold up the retransmissions, and a mark cannot make room in a full one.
