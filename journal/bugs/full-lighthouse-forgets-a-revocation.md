@@ -10,4 +10,6 @@
 
 **Considered.** A lighthouse could take no rows while its policy is not on disk. But rows can come before the policy that follows from them is signed, and 0.2.0's lighthouses would not do so.
 
-**Test.** `TestARevocationIsNotSafeInALedgerAlone`.
+The first fix missed `cert sign` and `rotate-ca` (`v-fleet-cert-sign-demotion-is-forgotten`, by a tester, a model).
+
+**Tests.** `TestARevocationIsNotSafeInALedgerAlone` and `TestADemotionOrANewCAIsNotSafeInALedgerAlone`.

@@ -9,6 +9,8 @@
 **Fix.** If the policy also has a later grant for the machine, and does not revoke the key, the entry only ends that certificate. The host is renewed within the grant.
 A grant now has its time to the nanosecond, as two in one second could not be ordered.
 
+The first fix judged the directory's blocklist so too. Beside a damaged file, that renewed a listed host (`v-fleet-blocklisted-host-is-renewed`, by a tester, a model). `TestAnEntryBesideADamagedFilePassesForNoChangeOfGroups` holds that.
+
 **Limit.** A policy has no grants of ephemeral hosts, so one that has not got its new certificate must join again. A host that has only its old one gains no group until the command is run again.
 
 **Test.** `TestAChangeOfGroupsThatOnlyAPolicyTellsOfRevokesNoHost`. `TestALighthouseThatHasLostAGroupSinceTheBackupIsWaitedFor` used to wait for the lighthouse to be called revoked, and now waits for the entry.

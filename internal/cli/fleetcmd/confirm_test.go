@@ -159,10 +159,7 @@ func TestADemotionThatNoLedgerCanStoreCutsNoHostOff(t *testing.T) {
 			north, pc := r.lighthouse(), r.add("pc", "--groups", "render,gpu").start()
 			args, old := []string{"fleet", "--dir", r.dir, "groups", "pc", "render,staff"}, pc.cert()
 			if command == "cert sign" {
-				args = []string{
-					"cert", "sign", "--ca-crt", r.file("ca.crt"), "--ca-key", r.file("ca.key"), "--out-crt", pc.file("new"), "--name", "pc", "--groups", "render,staff",
-					"--networks", old.Networks()[0].String(), "--in-pub", write(t, pc.file("pub"), string(cert.MarshalPublicKeyToPEM(old.Curve(), old.PublicKey()))),
-				}
+				args = pc.signAgain("render,staff")
 			}
 			resume := north.stallLedger()
 			_, err := laneway(t.Context(), args...)
@@ -233,4 +230,23 @@ func TestOneLedgerOfTwoConfirmsNoHostsPolicy(t *testing.T) {
 // publishesMeanwhile reports whether an authority publishes in a round that is not over.
 func (r *rig) publishesMeanwhile() bool {
 	return slices.ContainsFunc(query(r, (*store.Tx).Authorities), func(a *store.Authority) bool { return a.Phase == store.CatchingUp && a.Published > 0 })
+}
+
+// signAgain returns the command line that signs a host's key with other groups.
+func (h *host) signAgain(groups string) []string {
+	r, c := h.rig, h.cert()
+	return []string{
+		"cert", "sign", "--ca-crt", r.file("ca.crt"), "--ca-key", r.file("ca.key"), "--out-crt", h.file("new"), "--name", c.Name(), "--groups", groups,
+		"--networks", c.Networks()[0].String(), "--in-pub", write(r.t, h.file("pub"), string(cert.MarshalPublicKeyToPEM(c.Curve(), c.PublicKey()))),
+	}
+}
+
+func TestADemotionOrANewCAIsNotSafeInALedgerAlone(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, pc := r.lighthouse(), r.add("pc", "--groups", "render,admin")
+	eventually(t, func() error { return os.MkdirAll(north.file("state/.fleet.tmp/in-the-way"), 0o700) })
+	_, err := laneway(t.Context(), pc.signAgain("render")...)
+	wantError(t, err, "until a lighthouse has stored policy")
+	r.refuses("until a lighthouse has stored policy", "rotate-ca", "--force")
 }

@@ -102,3 +102,15 @@ func TestStatusTellsOfAHostThatAnEarlierEntryHasRevoked(t *testing.T) {
 		t.Errorf("it still has %v", r.row("a").Problems)
 	}
 }
+
+func TestAnEntryBesideADamagedFilePassesForNoChangeOfGroups(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	stolen, held := r.joinByHand("stolen", "--groups", "render")
+	c := certIn(t, held.Certificate)
+	r.sign("--name", "stolen", "--networks", c.Networks()[0].String(), "--groups", "render", "--out-crt", r.file("next.crt"), "--out-key", r.file("next.key"))
+	write(t, r.file("stray.crt"), "-----BEGIN NEBULA CERTIFICATE-----\nAAAA\n-----END NEBULA CERTIFICATE-----\n")
+	r.put("blocklist.yml", "pki: {blocklist: ["+pki.Fingerprint(c)+"]}")
+	_, err := stolen.Sync(t.Context(), held)
+	wantError(t, err, "has been revoked")
+}

@@ -21,3 +21,19 @@ func TestASnapshotFromBeforeALighthouseGrantsNothing(t *testing.T) {
 	}
 	knownbug.Sometimes(t, "snapshot-before-a-lighthouse-grants", symptom)
 }
+
+func TestTrustDatabaseForgetsNoEphemeralHostThatLapsedInTheOutage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north := r.lighthouse()
+	r.add("spot", "--ephemeral")
+	backup := r.backUp()
+	r.stop()
+	r.ahead.Store(int64(2 * ephemeralLifetime))
+	r.restoreWithoutLedger(backup, north)
+	var symptom error
+	if r.awaitSigning(); !r.row("spot").Joined {
+		symptom = errors.New("it is forgotten before it could ask for a renewal")
+	}
+	knownbug.Always(t, "lost-ledger-forgets-running-spot-hosts", symptom)
+}

@@ -146,6 +146,22 @@ func (a Admin) ConfirmPolicy(ctx context.Context, serial uint64) error {
 	})
 }
 
+// confirmAll returns once a lighthouse has all that the database now holds, and the policy that follows from that, whose serial it returns.
+func (a Admin) confirmAll(ctx context.Context) (uint64, error) {
+	head, err := store.Read(ctx, a.Store, func(tx *store.Tx) (int64, error) { return tx.Head(), nil })
+	if err != nil {
+		return 0, err
+	}
+	serial, err := a.AwaitPublished(ctx, head)
+	if err == nil {
+		err = a.Confirm(ctx, head)
+	}
+	if err == nil {
+		err = a.ConfirmPolicy(ctx, serial)
+	}
+	return serial, err
+}
+
 var (
 	errNoHost  = errors.New("no host has the name or address")
 	errNoToken = errors.New("there is no token")

@@ -90,7 +90,7 @@ func (a Admin) importRecords(tx *store.Tx, r Records) error {
 
 // revokeListed applies the directory's blocklist to the certificates that only the database has.
 func (r Records) revokeListed(tx *store.Tx) error {
-	if err := tx.Block(r.Blocklist); err != nil || len(r.Blocklist) == 0 || r.Partial {
+	if err := tx.BlockListed(r.Blocklist); err != nil || len(r.Blocklist) == 0 || r.Partial {
 		return err
 	}
 	hosts, err := tx.Hosts()

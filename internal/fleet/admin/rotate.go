@@ -112,15 +112,11 @@ func (r Rotation) addSuccessor(trust *store.Trust) error {
 
 // AwaitHosts waits for up to limit until every online host has done its part in the present stage.
 func (r Rotation) AwaitHosts(ctx context.Context, limit time.Duration) (Tally, error) {
-	var head int64
-	trust, err := store.Read(ctx, r.Store, func(tx *store.Tx) (*store.Trust, error) { head = tx.Head(); return tx.Trust() })
+	trust, err := store.Read(ctx, r.Store, (*store.Tx).Trust)
 	if err != nil {
 		return Tally{}, err
 	}
-	serial, err := r.AwaitPublished(ctx, head)
-	if err == nil {
-		err = r.Confirm(ctx, head) // an earlier run may have failed at that
-	}
+	serial, err := r.confirmAll(ctx) // an earlier run may have failed at that
 	if err != nil {
 		return Tally{}, err
 	}

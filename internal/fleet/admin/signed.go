@@ -102,6 +102,7 @@ func (a Admin) Assign(ctx context.Context, certs []cert.Certificate) (warnings [
 	if err != nil {
 		return nil, err
 	}
+	var demoted bool
 	err = a.record(ctx, [][]cert.Certificate{certs}, func(tx *store.Tx, h *store.Host, certs []cert.Certificate) (err error) {
 		if warnings, err = a.checkAssignable(tx, h, certs); err != nil {
 			return err
@@ -113,12 +114,14 @@ func (a Admin) Assign(ctx context.Context, certs []cert.Certificate) (warnings [
 			return errors.New("this very certificate has been signed before, and is blocked: choose another --duration")
 		}
 		h.Prepared = prepared
-		demoted, err := a.limitOtherKeys(tx, h)
-		if demoted {
+		if demoted, err = a.limitOtherKeys(tx, h); demoted {
 			warnings = append(warnings, fmt.Sprintf("the other keys of %s lose the groups that this certificate lacks", describe(h)))
 		}
 		return err
 	})
+	if err == nil && (prepared || demoted) { // or else it has taken nothing away
+		_, err = a.confirmAll(ctx)
+	}
 	return warnings, err
 }
 

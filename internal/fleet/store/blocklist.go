@@ -57,7 +57,13 @@ type bareRow struct {
 }
 
 // Block adds fingerprints to the blocklist. Each entry whose certificate is known goes into its host's row, and leaves the list when that expires.
-func (tx *Tx) Block(fingerprints []string) error {
+// It is for those that are handed back, which may only show a change of groups.
+func (tx *Tx) Block(fingerprints []string) error { return tx.block(fingerprints, nil) }
+
+// BlockListed is Block for an operator's sorted list, of which an entry for a host's present certificate always shuts that out.
+func (tx *Tx) BlockListed(fingerprints []string) error { return tx.block(fingerprints, fingerprints) }
+
+func (tx *Tx) block(fingerprints, byOperator []string) error {
 	earlier, err := tx.bareFingerprints()
 	if err != nil || len(earlier)+len(fingerprints) == 0 {
 		return err
@@ -73,10 +79,10 @@ func (tx *Tx) Block(fingerprints []string) error {
 	for _, h := range all {
 		listed := false
 		for i, c := range h.Issued {
-			switch {
+			switch _, meant := slices.BinarySearch(byOperator, c.Fingerprint); {
 			case !bare[c.Fingerprint]:
 				continue
-			case h.awaitsSuccessor(c): // the entry stays bare until then, or it would shut the host out
+			case !meant && h.awaitsSuccessor(c): // the entry stays bare until then, or it would shut the host out
 				h.Issued[i].Withheld, staying[c.Fingerprint] = true, c.Lapses().Unix()
 			default:
 				h.Issued[i].Blocked = true
