@@ -156,19 +156,14 @@ func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 	changed := make(chan []handover.Conn)
 	go func() { changed <- stopped.firewall.SaveChanges(mono.Now()) }()
 	state := stopped.mesh.Save(mono.Now())
-	served := stopped.dns.Save(mono.Now())
-	state.Conntrack, state.Served = <-changed, served
+	state.Served = stopped.dns.Save(mono.Now())
+	state.Conntrack = <-changed
 	state.LearnsNames, state.Departed = stopped.dns.Learning(mono.Now()), stopped.firewall.SaveDeparted(mono.Now())
 	peers := state.NumPeers()
 	state.SendSockets, state.DNS = d.edge.ports.UsedSendSockets(), next.dns
 	if err := next.Transfer(state); err != nil {
 		defer d.carryOn(next.answer, err)
-		state.Conntrack, state.Served = stopped.firewall.Save(mono.Now()), served
-		table := stopped.firewall.SaveTable()
-		p, err := d.rebuild(next.current, table, state.Whole())
-		if err != nil { // the state itself may be what the successor refused
-			p, err = d.rebuild(next.current, table, &handover.State{Conntrack: state.Conntrack, Departed: state.Departed, Served: served, LearnsNames: state.LearnsNames, DNS: state.DNS})
-		}
+		p, err := d.takeBack(stopped, next.current, state)
 		if err == nil { // for the tunnels that have gone with the successor
 			err = p.mesh.CloseLost(stopped.mesh.SealedCloses().Encode(), mono.Now())
 		}
@@ -190,6 +185,21 @@ func (d *process) passOnSignals() {
 			_ = d.successor.Signal(<-signals)
 		}
 	}
+}
+
+// takeBack makes new parts from the state that a successor has failed to take over.
+func (d *process) takeBack(stopped *parts, current *inForce, state *handover.Saving) (*parts, error) {
+	state.Conntrack = stopped.firewall.Save(mono.Now())
+	table := stopped.firewall.SaveTable()
+	if !state.Spent() {
+		if p, err := d.rebuild(current, table, state.Whole()); err == nil {
+			return p, nil
+		}
+		state.Spend() // the sessions may be what the successor refused
+	}
+	stopped.plane.DepartAll()
+	state.Departed = stopped.firewall.SaveDeparted(mono.Now())
+	return d.rebuild(current, table, state.Whole())
 }
 
 // rebuild makes new parts in this process, from its own saved state.

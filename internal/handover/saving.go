@@ -7,12 +7,13 @@ type Saving struct {
 	*State
 	peers int
 	save  func(i int) Peer
+	spent bool
 }
 
 // NewSaving takes a State that is to have so many peers. It calls save once for each that is missing, in order.
 func NewSaving(state *State, peers int, save func(i int) Peer) *Saving {
 	state.Peers = slices.Grow(state.Peers, peers-len(state.Peers))
-	return &Saving{state, peers, save}
+	return &Saving{State: state, peers: peers, save: save}
 }
 
 // NumPeers includes those that are yet to be saved.
@@ -23,6 +24,15 @@ func (s *Saving) Whole() *State {
 	s.saveUpTo(s.peers)
 	return s.State
 }
+
+// Spend leaves out what only one process may use: keys, counters, and packets that are yet to be sent. The rest stays true whatever that process does.
+func (s *Saving) Spend() {
+	s.Epoch, s.Peers, s.FirstCalls, s.Waiting, s.Fragmented = Epoch{}, nil, nil, nil, nil
+	s.peers, s.spent = 0, true
+}
+
+// Spent reports whether Spend has been called.
+func (s *Saving) Spent() bool { return s.spent }
 
 func (s *Saving) saveUpTo(end int) {
 	for len(s.Peers) < end {

@@ -158,3 +158,11 @@ func TestWaitingFragmentsKeepTheirOrderThroughAnUpgrade(t *testing.T) {
 		})
 	}
 }
+
+func TestPeersWhoseTunnelsGoWithASuccessorHaveDeparted(t *testing.T) {
+	w, p := newPair(t, false)
+	p.a.Save(w.now)
+	if p.a.DepartAll(); p.a.filter.Departed(p.b.v4) == nil {
+		t.Error("the firewall does not know whose its flows were")
+	}
+}

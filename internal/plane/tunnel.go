@@ -214,6 +214,13 @@ func (p *Plane) RemoveTunnel(t *Tunnel) {
 	p.retired.add(t.inTotals())
 }
 
+// DepartAll tells the firewall of a Plane that has stopped that no tunnel will go on.
+func (p *Plane) DepartAll() {
+	for _, t := range p.peers.primaries {
+		p.cfg.Firewall.Depart(t.filter)
+	}
+}
+
 // confirm is called for an authentic packet, and reports whether it may be used.
 func (t *Tunnel) confirm(d *datagram) bool {
 	if t.confirmed.Load() {

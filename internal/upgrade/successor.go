@@ -113,7 +113,7 @@ func Start(ctx context.Context, command []string, setup handover.Setup) (*Succes
 }
 
 // Transfer hands over the sessions, and waits until the successor carries the traffic. After an
-// error the successor is dead, and state is empty if it may have used them.
+// error the successor is dead, and state is Spent if it may have used them.
 func (s *Successor) Transfer(state *handover.Saving) error {
 	limit := stepTimeout + time.Duration(len(state.Conntrack))*perConn
 	if state.DNS != nil {
@@ -127,8 +127,9 @@ func (s *Successor) Transfer(state *handover.Saving) error {
 	}
 	if state.DNS != nil {
 		_ = unix.Close(state.DNS.FD) // the successor has its own copy, and a rebuild from here on binds the port anew
+		state.DNS = nil
 	}
-	*state = handover.Saving{State: new(handover.State)}
+	state.Spend()
 	if _, err := s.ask(handover.Message{Step: handover.StepGo}, limit); err != nil {
 		return err
 	}
