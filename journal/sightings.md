@@ -7,7 +7,6 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 - On one kind of full shaper, [UDP to a Nebula loses 16 to 28%](bugs/full-path-to-nebula-stalls-tcp.md), where a Nebula sender's loses 8%.
 - With 60 daemons on a machine that is out of CPU, [ours took up to 27 s to start, and transfers stalled for over 30 s](drill-of-900.md#the-fourth-question). That was with the default qdisc, and has not been run since.
 - On a path that lost 0.5%, transfers to a Nebula with offloads [stayed at 650 Mbit/s](closing-check-6.md#the-outside-scripts).
-- Under steady loss, `lane_loss` [was missing from one reading of 130](closing-check-6.md#the-outside-scripts), which can put off its alert.
 - A host that was paused for 1 s [dropped one of a Nebula's datagrams](closing-check-6.md#the-outside-scripts) as late.
 - Through a Nebula relay, TCP between two NATs [stalled for 5.9 s](closing-check-6.md#the-outside-recorder) beside flapping paths.
 - Without `CAP_BPF`, [four UDP datagrams came out of order](repair.md).

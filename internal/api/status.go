@@ -186,6 +186,9 @@ type Peer struct {
 	// These say that the share is of traffic so light that seconds can pass between its losses. It then covers a longer time.
 	TxLossLight bool `json:"tx_loss_light,omitempty"`
 	RxLossLight bool `json:"rx_loss_light,omitempty"`
+	// These say that the last second to be measured had losses.
+	TxLosing bool `json:"tx_losing,omitempty"`
+	RxLosing bool `json:"rx_losing,omitempty"`
 	// These say when a Laneway peer's shares were measured, unless they are 0.
 	TxLossAge Age `json:"tx_loss_age,omitzero"`
 	RxLossAge Age `json:"rx_loss_age,omitzero"`

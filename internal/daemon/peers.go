@@ -64,6 +64,7 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 		peer.TxLost, peer.RxLost, peer.Bottlenecks, peer.RxBottlenecks = l.TxLost, l.RxLost, l.Bottlenecks, l.RxBottlenecks
 		peer.TxLoss, peer.RxLoss = l.TxLoss, l.RxLoss
 		peer.TxLossLight, peer.RxLossLight = l.TxLossLight, l.RxLossLight
+		peer.TxLosing, peer.RxLosing = l.TxLosing, l.RxLosing
 		peer.TxLossAge, peer.RxLossAge = lossAge(l.TxLoss, l.TxLossPeriod, now), lossAge(l.RxLoss, l.RxLossPeriod, now)
 		peer.TxUnconfirmed, peer.MaxBottlenecks, peer.RxMaxBottlenecks = l.TxUnconfirmed, l.MaxBottlenecks, l.RxMaxBottlenecks
 		peer.RTTMillis = api.Millis(cmp.Or(l.RTT, p.RTT))

@@ -25,7 +25,7 @@ type direction struct {
 	lanes       []laneView // the base too
 	bottlenecks int
 	steadyLoss  float64 // of all lanes together, over some seconds
-	lightLoss   bool    // that loss may go on though no lane shows it
+	mayBeLosing bool    // that loss may go on though no lane shows it
 
 	// These come from a sample.
 	flows []api.Flow // busiest first
@@ -63,7 +63,7 @@ func ends(h api.Host, p api.Peer) (here, there end) {
 func sending(h api.Host, p api.Peer) *direction {
 	d := newDirection(h, p, func(l api.Lane) (float64, float64, bool, bool) { return l.TxRate, l.Loss, l.Full, l.FullUnknown })
 	d.label, d.outbound, d.bottlenecks = "Sending", true, p.Bottlenecks
-	d.steadyLoss, d.lightLoss = p.TxLoss, p.TxLossLight
+	d.steadyLoss, d.mayBeLosing = p.TxLoss, p.TxLossLight || p.TxLosing
 	d.from, d.to = ends(h, p)
 	return &d
 }
@@ -71,7 +71,7 @@ func sending(h api.Host, p api.Peer) *direction {
 func receiving(h api.Host, p api.Peer) *direction {
 	d := newDirection(h, p, func(l api.Lane) (float64, float64, bool, bool) { return l.RxRate, l.RxLoss, l.RxFull, l.RxFullUnknown })
 	d.label, d.bottlenecks = "Receiving", p.RxBottlenecks
-	d.steadyLoss, d.lightLoss = p.RxLoss, p.RxLossLight
+	d.steadyLoss, d.mayBeLosing = p.RxLoss, p.RxLossLight || p.RxLosing
 	d.to, d.from = ends(h, p)
 	return &d
 }
@@ -115,7 +115,7 @@ func (d *direction) explainsLoss() bool {
 // lastingLoss is the steady loss, while it goes on and no full link, path or socket explains it.
 // Under light traffic a lane's own figure swings with each packet.
 func (d *direction) lastingLoss() float64 {
-	if d.explainsLoss() || d.fullLanes() > 0 || !d.lightLoss && d.count(func(l laneView) bool { return l.loss >= traceOfLoss }) == 0 {
+	if d.explainsLoss() || d.fullLanes() > 0 || !d.mayBeLosing && d.count(func(l laneView) bool { return l.loss >= traceOfLoss }) == 0 {
 		return 0
 	}
 	return d.steadyLoss

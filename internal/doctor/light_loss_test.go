@@ -50,3 +50,15 @@ func TestLossOfLightTrafficIsReportedWithItsAge(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestSteadyLossIsReportedWhileAMovedLaneShowsNone(t *testing.T) {
+	for _, change := range []func(*api.Peer){
+		func(p *api.Peer) { p.TxLoss, p.TxLosing = 0.15, true },
+		func(p *api.Peer) { p.RxLoss, p.RxLosing = 0.15, true },
+	} {
+		s := apitest.Healthy(1)
+		if change(&s.Peers[0]); Trouble(s.Host, s.Peers[0]) != "lane_loss" {
+			t.Errorf("no lane_loss for %+v", s.Peers[0])
+		}
+	}
+}

@@ -209,3 +209,22 @@ func TestTheReceiversFigureOutlastsLostSummaries(t *testing.T) {
 		}
 	})
 }
+
+// The lane moves again and again, and at times its own figure is then 0.
+func TestLossOnEveryPathGoesOnAtEveryReadingUntilItEnds(t *testing.T) {
+	eachSeed(t, 12, sim.Link{Delay: ms / 20}, func(s scene) {
+		s.start()
+		s.steady(s.a, s.b, 4, 25*ms)
+		s.dropData(func(sim.Datagram) bool { return s.w.Rand.Float64() < 0.15 })
+		s.w.Run(10 * second)
+		for range 300 {
+			if s.w.Run(50 * ms); !s.status().TxLosing {
+				s.Fatalf("at %v the loss seems to have ended", s.w.Elapsed())
+			}
+		}
+		s.w.Net.Tap = nil
+		if s.w.Run(2500 * ms); s.status().TxLosing || s.b.Peer(s.a).Lanes.RxLosing {
+			s.Error("the loss seems to go on")
+		}
+	})
+}

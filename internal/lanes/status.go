@@ -45,6 +45,8 @@ type Status struct {
 	TxLoss, RxLoss float64
 	// These say that the share is of traffic so light that seconds can pass between its losses.
 	TxLossLight, RxLossLight bool
+	// These say that the last second to be measured had losses.
+	TxLosing, RxLosing bool
 	// These say when each share was measured.
 	TxLossPeriod, RxLossPeriod Period
 	// Bottlenecks is how many separate queues the full lanes wait in, and RxBottlenecks the same of the peer's.
@@ -136,6 +138,7 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	}
 	s.TxLoss, s.TxLossLight = k.summary.txLoss.steady(t.Activity().TxPackets, now)
 	s.RxLoss, s.RxLossLight = k.summary.rxLoss.steady(k.summary.peerSent(), now)
+	s.TxLosing, s.RxLosing = k.summary.txLoss.goesOn(now), k.summary.rxLoss.goesOn(now)
 	if k.summary.fresh(now) {
 		s.PeerCondition, s.RxBottlenecks = k.summary.peer.Condition, int(k.summary.peer.Bottlenecks)
 	}

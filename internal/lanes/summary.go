@@ -103,6 +103,11 @@ func (h *lossHistory) steady(sent uint64, now mono.Time) (loss float64, light bo
 	return loss, loss > 0 && h.isLight()
 }
 
+// goesOn reports whether the second before the last Summary had losses, and the next is not overdue. A lane's own figure can start afresh as it moves.
+func (h *lossHistory) goesOn(now mono.Time) bool {
+	return h.quick[0] && h.shares[0] > 0 && now.Sub(h.bounds[0]) < slowInterval*5/4
+}
+
 // period returns the time that the shares cover.
 func (h *lossHistory) period() Period { return Period{From: h.bounds[len(h.shares)], To: h.bounds[0]} }
 

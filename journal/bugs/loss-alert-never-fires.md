@@ -14,3 +14,14 @@ median would blame a path for some seconds after a congested transfer had ended.
 [a false reading](light-loss-reads-as-heavy.md) in one scrape of eight was enough. The daemon's figure alone has no gaps in the script, so the rule is as it was.
 
 **Tests.** `TestSteadyLossIsAProblemAtEveryReading`, and a series with gaps, which must not fire, in `packaging/alerts_test.yml`.
+
+## One reading in 130
+
+**How it showed.** The script still missed the problem in one reading of about 130, in some runs. The one busy lane then showed no loss, and the tunnel 15%.
+
+**Cause.** The trace was taken from the lane's own figure. With every path lossy the lane keeps moving, and what arrives of its last leg is taken off its recent losses, which are only four or five.
+The simulation showed a figure of exactly 0, for 0.1 s, once in 20 minutes of such traffic.
+
+**Fix.** The loss also counts as going on while the last Summary's second had losses (`tx_losing`, `rx_losing`). The lane's figure steers traffic, so it is as it was.
+
+**Tests.** `TestLossOnEveryPathGoesOnAtEveryReadingUntilItEnds` and `TestSteadyLossIsReportedWhileAMovedLaneShowsNone`.
