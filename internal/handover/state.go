@@ -90,10 +90,20 @@ type State struct {
 	Waiting []Waiting
 	// Fragmented are the datagrams whose later fragments may still be in the device, the older ones of each queue first.
 	Fragmented []Fragmented
+	// Stranded has the last segment of each TCP flow that has sent one to a peer that may be out of reach.
+	Stranded []Stranded
 	// SendSockets are those that have been used. Their descriptors go with the message, in this order.
 	SendSockets []SendSocket
 	// DNS is nil unless the host serves it. Its descriptor goes ahead of those.
 	DNS *DNSSocket
+}
+
+// Stranded is a segment that came from a queue of the device, Age ago.
+type Stranded struct {
+	Flow  packet.Flow
+	Seq   uint32
+	Queue uint8
+	Age   time.Duration
 }
 
 // NATSession is one that counts against lanes.nat.sessions. Port is a slot.
@@ -349,6 +359,8 @@ type Tunnel struct {
 	HoldDown time.Duration
 	// Watched says that the path to a Nebula peer had just carried data, or had left a test unanswered.
 	Watched bool
+	// Suspect says that it was being tested, as the peer may be out of reach.
+	Suspect bool
 	// Alias is the address from which a Nebula peer answers what is sent to AliasOf.
 	Alias, AliasOf netip.AddrPort
 	// RelaySalt gives the indexes of its relay entries, and RelayLapsed says that one has expired that Nebula may still use.

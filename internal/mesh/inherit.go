@@ -50,7 +50,7 @@ func (m *Mesh) Save(now mono.Time) *handover.Saving {
 	saver := m.plane.Save(now)
 	state := &handover.State{Epoch: saver.Epoch, Waiting: saver.Waiting(), Fragmented: saver.Fragmented, Resolved: m.discovery.SaveNames()}
 	m.nebulaPaths.Save(state, now)
-	state.NATSessions = m.lanes.NATSessions().Save(now)
+	state.NATSessions, state.Stranded = m.lanes.NATSessions().Save(now), m.plane.SaveStranded(now)
 	state.FirstCalls, state.LastWays = m.dialer.SaveFirstDials(now), m.dialer.SaveLastWays()
 	return handover.NewSaving(state, len(peers), func(i int) handover.Peer { return m.savePeer(peers[i], saver, now) })
 }
@@ -74,7 +74,7 @@ func (m *Mesh) saveTunnel(t *hostmap.Tunnel, saver *plane.Saver, now mono.Time) 
 	saved := handover.Tunnel{
 		Cert: saveCert(t), OwnVersion: uint8(t.Own.Cert.Version()), OwnFingerprint: t.Own.Fingerprint,
 		Unconfirmed: t.Stage() == hostmap.Unconfirmed, Closing: t.Stage() == hostmap.Closing, Age: now.Sub(t.Created), RTT: t.RoundTrip(),
-		Session: saver.Session(t.Tunnel),
+		Session: saver.Session(t.Tunnel), Suspect: t.Suspect(),
 	}
 	saved.ConfirmedAfter = max(0, t.ConfirmedAt.Sub(t.Created))
 	m.nebulaPaths.SaveTunnel(t, &saved, now)
@@ -135,6 +135,7 @@ func (h *Successor) verify(saved handover.Cert) (*pki.Peer, *firewall.Peer) {
 // Inherit installs the tunnels of peers, which may come later than the rest of the state. It leaves out those whose port or relay is gone.
 func (h *Successor) Inherit(state *handover.State, peers iter.Seq[*handover.Peer], now mono.Time) error {
 	h.plane.Inherit(state)
+	h.plane.InheritStranded(state.Stranded, now)
 	h.discovery.InheritNames(state.Resolved)
 	h.nebulaPaths.Inherit(state, now)
 	h.lanes.NATSessions().Inherit(state.NATSessions, now)
@@ -199,6 +200,7 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 	t.Accept(h.lifecycle.controllerFor(t))
 	if saved == &of.Tunnels[0] && !saved.Closing {
 		h.plane.SetPrimary(pt, now)
+		pt.SetSuspect(saved.Suspect)
 	}
 	if t.Laneway() {
 		return h.lanes.Inherit(pt, &saved.Session, peer.Name, now)
@@ -225,6 +227,9 @@ func (h *Successor) Resume(now mono.Time) {
 			h.lifecycle.promote(t.Tunnel, now)
 			h.discovery.Inherit(t.Cert, t.of, now)
 			h.relays.Resume(t.Tunnel, now)
+			if t.saved.Suspect {
+				h.liveness.verify(t.Tunnel, hostmap.Unheard, now)
+			}
 		}
 		if t.ConfirmedAt = 0; t.Confirmed() {
 			t.ConfirmedAt = t.Created.Add(t.saved.ConfirmedAfter)

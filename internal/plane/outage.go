@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"laneway/internal/handover"
 	"laneway/internal/mono"
 	"laneway/internal/packet"
 )
@@ -22,6 +23,9 @@ const (
 // SetSuspect says whether t's peer may be out of reach.
 func (t *Tunnel) SetSuspect(suspect bool) { t.suspect.Store(suspect) }
 
+// Suspect returns what SetSuspect was last given.
+func (t *Tunnel) Suspect() bool { return t.suspect.Load() }
+
 // stranded has the last segment of each TCP flow that has sent one to such a peer. It outlasts tunnels, and their flows.
 type stranded map[packet.Flow]strandedSegment
 
@@ -36,15 +40,36 @@ func (q *Ingress) retryGap(it *item, now mono.Time) time.Duration {
 	if !known && len(q.stranded) >= maxIngressFlows {
 		return 0
 	}
-	if q.stranded == nil {
-		q.stranded = stranded{}
-	}
 	seq, _ := it.Sequence()
-	q.stranded[it.Info.Flow] = strandedSegment{seq, now}
+	q.stranded.put(it.Info.Flow, strandedSegment{seq, now})
 	if !known || last.seq != seq {
 		return 0
 	}
 	return now.Sub(last.sent)
+}
+
+func (s *stranded) put(flow packet.Flow, last strandedSegment) {
+	if *s == nil {
+		*s = stranded{}
+	}
+	(*s)[flow] = last
+}
+
+// SaveStranded lists the stranded segments of a Plane that has stopped.
+func (p *Plane) SaveStranded(now mono.Time) (saved []handover.Stranded) {
+	for queue, q := range p.allIngresses() {
+		for flow, last := range q.stranded {
+			saved = append(saved, handover.Stranded{Flow: flow, Seq: last.seq, Queue: uint8(queue), Age: now.Sub(last.sent)})
+		}
+	}
+	return saved
+}
+
+// InheritStranded comes before the device is read.
+func (p *Plane) InheritStranded(saved []handover.Stranded, now mono.Time) {
+	for _, s := range saved {
+		p.Ingress(int(s.Queue)).stranded.put(s.Flow, strandedSegment{s.Seq, now.Add(-s.Age)})
+	}
 }
 
 func (s *stranded) sweep(now mono.Time) {

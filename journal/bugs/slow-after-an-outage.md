@@ -70,3 +70,13 @@ Each outbound packet costs one more atomic load. A sender behind a gateway gains
 
 **A gap in that fix,** found by a tester (a model): `t-core-idle-rate-cap-brings-back-tcp-stalls`. Under any rate cap, even an idle one, TCP still waited 4 s. Every packet then joins the cap's queue before the check, and skips it on its return as one that has waited.
 The check now also comes as a packet joins. `TestTransferUnderARateCapResumesInTimeAfterAnOutage` failed 57 runs of 200 before.
+
+## An upgrade during the outage
+
+**Found by** a tester, which is a model: `t-core-upgrade-in-an-outage-delays-tcp`. A sender that was upgraded 2 to 3 s into a cut of 9.5 s left TCP waiting 4.3 s after it, in 5 runs of 5.
+
+**Cause.** The successor knew neither the last retry nor that the peer was silent. So the first retry that it saw drew no error, and the timeout stayed doubled. Both had been marked as disposable.
+
+**Fix.** Both are handed over, and the successor goes on testing such a tunnel.
+
+**Test.** `TestUpgradeInAnOutageLeavesTCPAShortTimeout`. Without the fix, the simulation shows the wait only toward a Nebula.
