@@ -144,7 +144,7 @@ func (c *Client) do(ctx context.Context, method, name string, args url.Values, e
 }
 
 func (c *Client) frozen(after time.Duration) error {
-	return fmt.Errorf("%w at %s within %v: it is stopped, stuck or starved of CPU", ErrFrozen, c.socket, after)
+	return fmt.Errorf("%w at %s within %v: it is stopped, stuck, starved of CPU or out of file descriptors", ErrFrozen, c.socket, after)
 }
 
 func (c *Client) explain(err error, limit time.Duration) error {

@@ -98,6 +98,9 @@ func Run(ctx context.Context, opts Options) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := checkSpareFiles(); err != nil {
+		return err
+	}
 	if old == nil {
 		p.closeLostTunnels()
 		p.dns.Recall(d.edge.state, mono.Now())

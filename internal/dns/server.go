@@ -4,6 +4,7 @@ package dns
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -25,6 +26,7 @@ import (
 const (
 	maxTCPClients = 256
 	tcpCloseTime  = 100 * time.Millisecond
+	acceptPause   = 20 * time.Millisecond
 )
 
 // Server is a zone and, while lighthouse.serve_dns is set, the listener that
@@ -100,10 +102,21 @@ func (s *Server) start(addr config.HostPort) error {
 	if err != nil {
 		return fmt.Errorf("serving UDP alone: %w", err)
 	}
-	if l.tcp, err = s.run(&dns.Server{Listener: netutil.LimitListener(stream, maxTCPClients)}); err != nil {
+	if l.tcp, err = s.run(&dns.Server{Listener: netutil.LimitListener(pausingListener{stream}, maxTCPClients)}); err != nil {
 		stream.Close()
 	}
 	return err
+}
+
+// pausingListener waits after a failure, such as a lack of descriptors. miekg/dns would try again at once, and so take a core.
+type pausingListener struct{ net.Listener }
+
+func (l pausingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		time.Sleep(acceptPause)
+	}
+	return conn, err
 }
 
 // run returns once a server has started, since Shutdown fails on one that has not.

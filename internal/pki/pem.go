@@ -17,6 +17,8 @@ var ErrCutShort = errors.New("is cut short: its -----END line is missing or inco
 const (
 	dashes, begin, end = "-----", "-----BEGIN", "-----END"
 	blanks             = " \t\r\n\ufeff"
+	// wideBegin is how BEGIN looks in UTF-16 of either byte order, which Windows PowerShell writes by default.
+	wideBegin = "-\x00B\x00E\x00G\x00I\x00N"
 )
 
 // Block is a PEM block in plain form, or what is wrong with it.
@@ -55,6 +57,8 @@ func Blocks(data []byte) []Block {
 		for text := range strings.Lines(between) {
 			if strings.Contains(text, end) || strings.Contains(text, "END NEBULA") {
 				add(Block{}, errors.New("ends here, but has lost its -----BEGIN line"))
+			} else if strings.Contains(text, wideBegin) {
+				add(Block{}, errors.New("is in UTF-16: save it as UTF-8"))
 			}
 			line += strings.Count(text, "\n")
 		}

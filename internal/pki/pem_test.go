@@ -81,6 +81,16 @@ func TestADamagedBundleIsRefused(t *testing.T) {
 	}
 }
 
+func TestACertificateInUTF16IsRefusedAsSuch(t *testing.T) {
+	a, b, c := threeCAs(t)
+	wide := strings.Join(strings.Split(b, ""), "\x00")
+	for _, text := range []string{"\xff\xfe" + wide + "\x00", "\xfe\xff\x00" + wide, a + wide + "\x00", a + "\x00" + wide + c} {
+		if got, err := namesIn(text); err == nil || !strings.Contains(err.Error(), "UTF-16") {
+			t.Errorf("%q: read %q, %v", text, got, err)
+		}
+	}
+}
+
 // FuzzBlocks checks that no text before a certificate makes it vanish in silence, but for a # that retires it.
 func FuzzBlocks(f *testing.F) {
 	a, b, _ := threeCAs(f)
