@@ -333,6 +333,23 @@ func (p *Plane) Inherit(saved *handover.State) {
 	}
 }
 
+// SaveStranded lists the stranded segments of a Plane that has stopped.
+func (p *Plane) SaveStranded(now mono.Time) (saved []handover.Stranded) {
+	for queue, q := range p.allIngresses() {
+		for flow, last := range q.stranded {
+			saved = append(saved, handover.Stranded{Flow: flow, Seq: last.seq, Queue: uint8(queue), Age: now.Sub(last.sent)})
+		}
+	}
+	return saved
+}
+
+// InheritStranded comes before the device is read.
+func (p *Plane) InheritStranded(saved []handover.Stranded, now mono.Time) {
+	for _, s := range saved {
+		p.Ingress(int(s.Queue)).stranded.put(s.Flow, strandedSegment{s.Seq, now.Add(-s.Age)})
+	}
+}
+
 func inheritEpoch(saved handover.Epoch) *epoch {
 	e := &epoch{id: saved.ID}
 	e.generation.Store(saved.Generation)
