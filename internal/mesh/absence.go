@@ -93,6 +93,8 @@ func (l *liveness) pollAfter(t *hostmap.Tunnel) time.Duration {
 		return updatesMissed
 	case polled || tunnels.DropInactive:
 		return max(tunnels.InactivityTimeout, pollAfterData) + idleMargin
+	case l.Self.Config.Lighthouse.AmLighthouse: // its first update may be minutes off
+		return updatesMissed
 	}
 	return pollAfterData
 }

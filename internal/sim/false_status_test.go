@@ -9,19 +9,27 @@ import (
 	"laneway/internal/sim"
 )
 
+// looksWellDead kills a host that sends no updates, some time after its last data.
+func (s scene) looksWellDead(lighthouse, host *sim.Host, idle time.Duration) error {
+	host.Config.Lighthouse.Interval = 0
+	s.startAll()
+	s.AddPull(host, lighthouse, 1, second)
+	s.run(idle)
+	host.Kill()
+	s.run(45 * second)
+	if got := lighthouse.Peer(host); got.Peer != nil && !got.Suspect {
+		return errors.New("the dead host is listed as well")
+	}
+	return nil
+}
+
 func TestALighthouseShowsADeadHostAsSilentThoughItSentNoUpdate(t *testing.T) {
+	eachClient(t, func(s scene, lighthouse, host *sim.Host) { s.check(s.looksWellDead(lighthouse, host, time.Minute)) })
+}
+
+func TestALighthouseShowsALongIdleDeadHostAsSilentThoughItSentNoUpdate(t *testing.T) {
 	eachClient(t, func(s scene, lighthouse, host *sim.Host) {
-		host.Config.Lighthouse.Interval = 0
-		s.startAll()
-		s.AddPull(host, lighthouse, 1, second)
-		s.run(time.Minute)
-		host.Kill()
-		s.run(45 * second)
-		var symptom error
-		if got := lighthouse.Peer(host); got.Peer != nil && !got.Suspect {
-			symptom = errors.New("the dead host is listed as well")
-		}
-		knownbug.Always(s, "dead-host-looks-well", symptom)
+		knownbug.Always(s, "dead-host-looks-well", s.looksWellDead(lighthouse, host, 5*time.Minute))
 	})
 }
 

@@ -18,5 +18,9 @@ Its tunnel ends after `tunnels.inactivity_timeout`. `status` has a HEARD column 
 **What is left,** as a tester that is a model found. A host is polled only once it has sent an update on its present tunnel. A Nebula 1.6.1 with an interval of 300 s had its tunnel closed and made again, and was then killed.
 After 45 s it was not marked silent, though HEARD gave its age. Two Laneways and a 1.11.1 were.
 
+**Narrowed.** A lighthouse now polls any peer after 20 s of silence, for the first 3 minutes after its tunnel is made or carries data. It polled once at the end of those anyway.
+To go on would defeat the `tunnels.drop_inactive` of a peer that does not use this lighthouse. So a host that has sent no update, and dies after a longer idleness, still looks well for up to 11 minutes.
+To remember by host that it reports was not built: the hint that could hold that lasts only a minute, and neither a restart nor a host with no interval would gain.
+
 **Tests.** `TestALighthouseShowsADeadHostAsSilentAndThenForgetsIt` and `TestALighthouseKeepsAHostThatReportsRarelyThroughAnOutage`.
-`TestALighthouseShowsADeadHostAsSilentThoughItSentNoUpdate` is an expected failure, for what is left.
+`TestALighthouseShowsADeadHostAsSilentThoughItSentNoUpdate` holds the narrowing, and `TestALighthouseShowsALongIdleDeadHostAsSilentThoughItSentNoUpdate` is an expected failure, for what is left.
