@@ -28,7 +28,6 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
   A guess is the answer to a probe that the peer had sent to that link's address.
 - `audit-chaos` was clean on 27 of 39 fresh seeds, before most of the fixes that it led to. Seeds 7016 and 7120 lost packets, 7007, 7009, 7017 and 7111 stalled, and 7117 reordered fragments at a receiver of 0.2.0.
 - With `--ms 20 --older released --faults gentle,pauses,paths,hosts`, its seed 9301 had 308 packets out of order from a Nebula after a restart, in one run of three. Seed 9302 stalled TCP through a Nebula relay for 35 s.
-- With `RLIMIT_DATA` at 400 MiB, a sender of 200 transfers ran out of memory and died.
 
 ## Found by reading
 

@@ -13,4 +13,7 @@
 **Limit.** The script's control, with no planted loss, fails on three cores: `path_loss` was in 8 verdicts of 24, and in 3 of 16 with 0.2.0. That is too few to tell whether the fix adds any.
 Those that were read had measured a loss of 0.003 to 0.017%, and said that it is not known whether the path is faulty or full.
 
+It did so again in 7 verdicts of 32, on busy cores. That loss is real: CUBIC overruns a buffer of half a round trip, and then runs at 50 to 85% of the path for seconds, with no queue. So the queues do not count as lasting.
+A lane could count as full for as long as its last loss came with a queue and its rate stays near what it was then. That was not built.
+
 **Test.** `TestWanderingDelayOnLongPathsIsNoBottleneck`.
