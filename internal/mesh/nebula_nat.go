@@ -25,7 +25,7 @@ func (d *discoverer) behindNAT(t *hostmap.Tunnel) bool {
 func (d *discoverer) askToOpen(t *hostmap.Tunnel, ports []int, now mono.Time) {
 	own, known := d.addressSeenBy(t, now)
 	turn := max(now, d.nextOpening)
-	if !known || len(d.Self.Config.Lighthouse.Hosts) == 0 || turn.Sub(now) > hostmap.SlowGap/2 {
+	if !known || turn.Sub(now) > hostmap.SlowGap/2 {
 		return
 	}
 	var addrs []netip.AddrPort

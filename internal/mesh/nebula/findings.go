@@ -66,7 +66,8 @@ func (n *Paths) Sought(t *hostmap.Tunnel, by wire.Callers, now mono.Time) {
 
 // openNAT has a peer open its NAT or firewall, if that may be what keeps the monitor's search out. Its addresses need not show one.
 func (n *Paths) openNAT(t *hostmap.Tunnel, now mono.Time) {
-	if monitor := pathStateOf(t).monitor; monitor != nil && monitor.ShutOut(now) && (!isOpen(t) || n.mesh.BehindNAT(t)) {
+	monitor := pathStateOf(t).monitor
+	if monitor != nil && len(n.Self.Config.Lighthouse.Hosts) > 0 && monitor.ShutOut(now) && (!isOpen(t) || n.mesh.BehindNAT(t)) {
 		n.mesh.AskToOpen(t, monitor.Opening(len(n.Self.Ports), now), now)
 	}
 }

@@ -91,7 +91,7 @@ func (p *Prober) watch(t *hostmap.Tunnel, now mono.Time) mono.Time {
 		for range others {
 			p.watchElsewhere(t, path.Handshake, now)
 		}
-	} else if !isOpen(t) && w.missed%2 == 0 || !p.watchElsewhere(t, path.Optimise, now) { // its own path may have died meanwhile
+	} else if !p.watchElsewhere(t, path.Optimise, now) || !isOpen(t) && w.missed%4 == 0 { // its own path may have died meanwhile
 		p.watchOwn(t, now)
 	}
 	switch w.missed++; {
