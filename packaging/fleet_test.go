@@ -74,9 +74,9 @@ func TestTheAuthorityReadsWhatRootPutsInItsDirectory(t *testing.T) {
 	m.run(`cd /root; umask 077
 		laneway cert ca --name partner; cp ca.crt /var/lib/laneway-fleet/other-cas.pem; laneway fleet trust --dir /var/lib/laneway-fleet
 		laneway status --json | grep authorities_digest >/trusted
-		ln -s /root/ca.key /var/lib/laneway-fleet/link; touch none; mv none /var/lib/laneway-fleet/other-cas.pem`)
+		ln -s /root/ca.key /var/lib/laneway-fleet/link; touch own none; ln own /var/lib/laneway-fleet/hard; chown nobody none; mv none /var/lib/laneway-fleet/other-cas.pem`)
 	m.await("laneway status --json | grep authorities_digest | grep -vFf /trusted")
-	m.run(`test "$(stat -c %U /root/ca.key)" = root; systemctl stop laneway-fleet; ! systemctl is-active laneway-fleet-files`)
+	m.run(`test "$(stat -c %U /root/ca.key /root/own | uniq)" = root; systemctl stop laneway-fleet; ! systemctl is-active laneway-fleet-files`)
 }
 
 func TestAdoptionOfAHostThatCameFromNebula(t *testing.T) {

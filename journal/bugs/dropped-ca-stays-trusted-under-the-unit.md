@@ -10,6 +10,9 @@
 
 That left a file which root moves in with no command afterwards. So the package's `laneway-fleet-files.service` does the same every 5 s, for as long as the authority runs. It can write nowhere else.
 
+Another tester, a model, broke both at once. The unit's first form, `chown -R --from=root`, gave away a file that was hard-linked from outside, and the daemon then did not start (`v-fleet-files-unit-takes-a-hard-linked-file`).
+And both passed over a file that root moved in from a login user (`v-fleet-moved-in-ca-stays-trusted`). Now any other owner's file is given, unless it has a second link.
+
 **Not chosen.** A path unit misses changes while its service runs. `CAP_DAC_READ_SEARCH` would let a network service read every file of the machine.
 
 **Tests.** `TestRootLetsTheAuthorityReadWhatItHasPutInTheDirectory`, and under systemd `TestTheAuthorityReadsWhatRootPutsInItsDirectory`.

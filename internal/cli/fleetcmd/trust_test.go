@@ -127,6 +127,9 @@ func TestRootLetsTheAuthorityReadWhatItHasPutInTheDirectory(t *testing.T) {
 	check(t, errors.Join(os.Symlink(linked, r.file("linked.txt")), os.Link(shared, r.file("shared.txt")), os.Mkdir(r.file("hosts"), 0o755)))
 	for name, command := range map[string]string{"other-cas.pem": "trust", "blocklist.yml": "status", "hosts/nas.crt": "token"} {
 		write(t, r.file(name), "pki: {blocklist: []}\n")
+		if command == "trust" { // as after scp and sudo mv
+			check(t, os.Chown(r.file(name), authority+1, -1))
+		}
 		r.run(command)
 		for path, owner := range map[string]uint32{r.file(name): authority, linked: 0, shared: 0} {
 			var file unix.Stat_t

@@ -54,7 +54,7 @@ func CreateForDirOwner(path string, data []byte) error {
 	})
 }
 
-// GiveToDirOwner has root give to the user who owns a directory those of the named files below it that only root can read.
+// GiveToDirOwner has root give to the user who owns a directory those of the named files below it that only another user can read.
 // That user can make links there, so it leaves alone whatever is also outside the directory.
 func GiveToDirOwner(dir string, names []string) (failed error) {
 	var owner unix.Stat_t
@@ -75,7 +75,7 @@ func GiveToDirOwner(dir string, names []string) (failed error) {
 			continue
 		}
 		var st unix.Stat_t
-		if unix.Fstat(int(f.Fd()), &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG && st.Nlink == 1 && st.Uid == 0 && st.Mode&unix.S_IROTH == 0 {
+		if unix.Fstat(int(f.Fd()), &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG && st.Nlink == 1 && st.Uid != owner.Uid && st.Mode&unix.S_IROTH == 0 {
 			failed = errors.Join(failed, f.Chown(int(owner.Uid), -1))
 		}
 		f.Close()
