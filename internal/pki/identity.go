@@ -178,7 +178,7 @@ func (id *Identity) Networks() []netip.Prefix { return id.Newest().Networks() }
 func (id *Identity) UnsafeNetworks() []netip.Prefix { return id.Newest().UnsafeNetworks() }
 
 // Addrs returns the overlay addresses, in the order of Networks.
-func (id *Identity) Addrs() []netip.Addr { return addrsOf(id.Networks()) }
+func (id *Identity) Addrs() []netip.Addr { return AddrsOf(id.Networks()) }
 
 // IsOwn reports whether addr is one of this host's overlay addresses.
 func (id *Identity) IsOwn(addr netip.Addr) bool {
@@ -206,7 +206,8 @@ func (id *Identity) CheckReload(next *Identity) error {
 	return nil
 }
 
-func addrsOf(networks []netip.Prefix) []netip.Addr {
+// AddrsOf returns the addresses of the networks of a certificate.
+func AddrsOf(networks []netip.Prefix) []netip.Addr {
 	addrs := make([]netip.Addr, len(networks))
 	for i, n := range networks {
 		addrs[i] = n.Addr()

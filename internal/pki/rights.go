@@ -10,7 +10,7 @@ import (
 // Covers reports whether c has the name of other, and all its groups and networks.
 // A version 1 certificate needs no IPv6, which its version 2 partner carries.
 func Covers(c, other cert.Certificate) bool {
-	return hasAll(c.Groups(), other.Groups()) && CoversButForGroups(c, other)
+	return HasAll(c.Groups(), other.Groups()) && CoversButForGroups(c, other)
 }
 
 // CoversButForGroups is Covers for the name and the networks alone.
@@ -19,7 +19,7 @@ func CoversButForGroups(c, other cert.Certificate) bool {
 		if c.Version() == cert.Version1 {
 			want = slices.DeleteFunc(slices.Clone(want), IsIPv6)
 		}
-		return hasAll(have, want)
+		return HasAll(have, want)
 	}
 	return c.Name() == other.Name() && hasNetworks(c.Networks(), other.Networks()) && hasNetworks(c.UnsafeNetworks(), other.UnsafeNetworks())
 }
@@ -29,7 +29,8 @@ func SameRights(a, b cert.Certificate) bool {
 	return Covers(a, b) && Covers(b, a) && a.Networks()[0] == b.Networks()[0]
 }
 
-func hasAll[T comparable](have, want []T) bool {
+// HasAll reports whether have lacks nothing of want.
+func HasAll[T comparable](have, want []T) bool {
 	return !slices.ContainsFunc(want, func(item T) bool { return !slices.Contains(have, item) })
 }
 

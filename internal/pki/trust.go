@@ -201,7 +201,7 @@ func (id *Identity) peerOf(cached *cert.CachedCertificate) *Peer {
 		Cert:           c,
 		Name:           c.Name(),
 		Fingerprint:    cached.Fingerprint,
-		Addrs:          addrsOf(c.Networks()),
+		Addrs:          AddrsOf(c.Networks()),
 		Networks:       c.Networks(),
 		UnsafeNetworks: c.UnsafeNetworks(),
 		Groups:         c.Groups(),

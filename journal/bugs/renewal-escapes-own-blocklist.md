@@ -14,6 +14,9 @@ The first design noted a certificate only as it was refused, and so missed a pee
 **A certificate that the host never saw.** Only the authority knows its key, so the host asks it about each entry that the fleet lacks: before it counts as confirmed, and within 10 s of a reload. The answers are stored, and close live tunnels too.
 The authority keeps an index in memory, since reading every row for each of a site's hosts would take the square of their number. It says nothing of an expired certificate: adopted networks list many whose hosts were given new ones on purpose.
 
+Its first answers had only the key, name and groups. A gateway that was signed again with fewer subnets, or at another address, then passed for a renewal and was shut out (`v-fleet-narrowed-gateway-is-locked-out`, by a tester, a model).
+They now have addresses and subnets too: `TestACertificateWithFewerRightsIsNoRenewal`. A certificate that 0.2.0 recorded has no subnets there, so its successor is still refused if only those differ.
+
 **Still open.** Until the authority has answered, such a host has only a hash of the old certificate, from which nothing follows about the new. `fleet revoke` has no such gap.
 
 **Tests.** `TestARenewalDoesNotPassAHostsOwnBlocklist`, `TestAHostRefusesTheRenewalOfAListedCertificateThatItNeverSaw`, and `TestWhichRenewalsAHostsOwnBlocklistRefuses`, which also shows what is open.

@@ -64,12 +64,13 @@ type Membership struct {
 
 // Issued describes a certificate.
 type Issued struct {
-	Fingerprint string       `json:"fingerprint"`
-	Issuer      string       `json:"issuer"`
-	Name        string       `json:"name"`
-	Addrs       []netip.Addr `json:"addrs"` // never empty
-	Groups      []string     `json:"groups,omitempty"`
-	NotAfter    time.Time    `json:"not_after"`
+	Fingerprint string         `json:"fingerprint"`
+	Issuer      string         `json:"issuer"`
+	Name        string         `json:"name"`
+	Addrs       []netip.Addr   `json:"addrs"` // never empty
+	Groups      []string       `json:"groups,omitempty"`
+	Subnets     []netip.Prefix `json:"subnets,omitempty"` // 0.2.0 records none
+	NotAfter    time.Time      `json:"not_after"`
 	// Blocked says that it is on the blocklist, even if its host is not revoked.
 	Blocked bool `json:"blocked,omitempty"`
 	// Withheld says that it has been on the blocklist for its groups. Hosts go on refusing it, even if those are granted later.
@@ -87,7 +88,7 @@ func (i Issued) Lapses() time.Time { return i.NotAfter.Add(pki.ClockSlack) }
 func HostID(key []byte) string { return hex.EncodeToString(key) }
 
 func describe(c cert.Certificate) Issued {
-	i := Issued{Fingerprint: pki.Fingerprint(c), Issuer: c.Issuer(), Name: c.Name(), Groups: c.Groups(), NotAfter: time.Unix(c.NotAfter().Unix(), 0).UTC()}
+	i := Issued{Fingerprint: pki.Fingerprint(c), Issuer: c.Issuer(), Name: c.Name(), Groups: c.Groups(), Subnets: c.UnsafeNetworks(), NotAfter: time.Unix(c.NotAfter().Unix(), 0).UTC()}
 	for _, n := range c.Networks() {
 		i.Addrs = append(i.Addrs, n.Addr())
 	}
