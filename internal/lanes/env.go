@@ -79,6 +79,9 @@ func (en *env) reviewDelay(now mono.Time) {
 	}
 	capRate, debt := en.tunnel.CapDebt(now)
 	en.delay.review(strain{en.share.delay(), en.lag(now), capRate, debt, en.manager.Held}, now)
+	if en.manager.Jitter = path.FullQueue; en.delay.overloaded() { // a Laneway says so, where a Nebula shows only a queue
+		en.manager.Jitter = 0
+	}
 }
 
 // lag returns how late the tunnel's messages may be read. A late relay holds up all that it forwards.

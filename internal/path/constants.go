@@ -16,8 +16,8 @@ const (
 	MaxPTO = 700 * time.Millisecond
 	// StandingQueue is the least rise in a round trip that is taken for a queue.
 	StandingQueue = 5 * time.Millisecond
-	// A queue that has grown to fullQueue is taken to be overflowing.
-	fullQueue = 100 * time.Millisecond
+	// A queue that has grown to FullQueue is taken to be overflowing.
+	FullQueue = 100 * time.Millisecond
 	// MaxQueue is the longest that a probe is taken to be delayed and not lost.
 	MaxQueue = 5 * time.Second
 )

@@ -39,6 +39,8 @@ type Probes struct {
 	Answered mono.Time
 	// Record is the peer's, and is told of each probe's fate.
 	Record *Record
+	// Jitter is how much of a rise in some path's round trip is taken for no queue that drops probes in bursts.
+	Jitter time.Duration
 
 	sent  []Probe // in order
 	first uint32  // one less than the ID of sent[0]
@@ -55,7 +57,9 @@ type Probes struct {
 
 // Tolerance returns the loss above which a path to this peer is worse than the best of the others.
 // Where most paths are lossy so is their mean, which therefore counts only while none is known to beat it.
-func (ps *Probes) Tolerance() float64 { return tolerance(ps.Record.leastLoss(ps.usual, ps.heard)) }
+func (ps *Probes) Tolerance() float64 {
+	return tolerance(ps.Record.leastLoss(ps.usual, ps.Jitter, ps.heard))
+}
 
 // OwnProbes returns how many probes go on a potentially failed path in each round.
 func (ps *Probes) OwnProbes() int { return ownProbes(ps.usual) }

@@ -196,12 +196,12 @@ func (r *Record) CompareWithLossy(route, inUse underlay.Path, now mono.Time) Com
 }
 
 // leastLoss returns that of the best path, or the mean over all of them unless some path's latest arrivals are too many to be luck.
-func (r *Record) leastLoss(mean float64, now mono.Time) float64 {
+func (r *Record) leastLoss(mean float64, jitter time.Duration, now mono.Time) float64 {
 	least := mean
 	for _, h := range r.paths {
 		switch {
 		case now.Sub(h.Answered) > lossLife:
-		case h.RTT.Queued(): // a full queue drops in bursts, so a run between two of them proves nothing
+		case h.RTT.queuedBeyond(jitter): // a full queue drops in bursts, so a run between two of them proves nothing
 			return mean
 		case h.Answered > h.Left && h.Loss.beats(mean):
 			least = min(least, h.Loss.Rate())

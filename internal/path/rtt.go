@@ -66,10 +66,14 @@ func (r *RTT) PTO() time.Duration {
 }
 
 // Queued reports whether the path has a standing queue, whoever fills it.
-func (r *RTT) Queued() bool { return r.Known && max(r.Smoothed, r.Latest)-r.Min >= StandingQueue }
+func (r *RTT) Queued() bool { return r.queuedBeyond(0) }
+
+func (r *RTT) queuedBeyond(jitter time.Duration) bool {
+	return r.Known && max(r.Smoothed, r.Latest)-r.Min >= StandingQueue+jitter
+}
 
 // Overflowing reports whether that queue is so long that it is likely to be full. It then drops whole runs of probes.
-func (r *RTT) Overflowing() bool { return r.Known && r.Latest-r.Min >= fullQueue }
+func (r *RTT) Overflowing() bool { return r.Known && r.Latest-r.Min >= FullQueue }
 
 // Patience returns the most that PTO may be. That is MaxPTO, unless the empty path takes over half as long.
 func (r *RTT) Patience() time.Duration { return max(MaxPTO, r.least()+MaxPTO/2) }

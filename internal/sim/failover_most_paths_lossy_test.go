@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"laneway/internal/knownbug"
 	"laneway/internal/sim"
@@ -41,28 +42,40 @@ func TestLossThatHasPassedDoesNotKeepASlowFlowOnALossyPath(t *testing.T) {
 	}
 }
 
-// A search samples mostly lossy paths, so their loss passes for the usual.
+// A search samples mostly lossy paths, so their loss passes for the usual. Jitter must not hide the sound ones, as a full queue would.
 func TestSlowFlowsLeaveSixLossyPathsOfEight(t *testing.T) {
-	const runs, faults = 10, 6
-	late := 0
-	for seed := range uint64(runs) {
-		s, sound := newScene(t, seed+1), sim.Link{Delay: 10 * ms}
-		out, back := s.slowFlows(sound)
-		for range faults {
-			s.Net.SetAll(sound)
-			for _, i := range s.Rand.Perm(len(s.Net.Links))[2:] {
-				s.Net.Links[i].Loss = 0.3
+	const runs, faults, mostLate = 10, 6, 8
+	for _, jitter := range []time.Duration{0, 4 * ms} {
+		t.Run(fmt.Sprint("jitter=", jitter), func(t *testing.T) {
+			t.Parallel()
+			late := 0
+			for seed := range uint64(runs) {
+				late += newScene(t, seed+1).lateToLeaveSixLossyPaths(sim.Link{Delay: 10 * ms, Jitter: jitter}, faults)
 			}
-			s.run(promise)
-			lost := out.Skipped() + back.Skipped()
-			if s.run(2 * second); out.Skipped()+back.Skipped() > lost {
-				late++
+			var symptom error
+			if late > 0 {
+				symptom = fmt.Errorf("%d faults of %d still lost packets after %v", late, runs*faults, promise)
 			}
+			if late > mostLate {
+				t.Error(symptom)
+			}
+			knownbug.Sometimes(t, "common-loss-passes-for-usual", symptom)
+		})
+	}
+}
+
+func (s scene) lateToLeaveSixLossyPaths(sound sim.Link, faults int) (late int) {
+	out, back := s.slowFlows(sound)
+	for range faults {
+		s.Net.SetAll(sound)
+		for _, i := range s.Rand.Perm(len(s.Net.Links))[2:] {
+			s.Net.Links[i].Loss = 0.3
+		}
+		s.run(promise)
+		lost := out.Skipped() + back.Skipped()
+		if s.run(2 * second); out.Skipped()+back.Skipped() > lost {
+			late++
 		}
 	}
-	var symptom error
-	if late > 0 {
-		symptom = fmt.Errorf("%d faults of %d still lost packets after %v", late, runs*faults, promise)
-	}
-	knownbug.Sometimes(t, "common-loss-passes-for-usual", symptom)
+	return late
 }

@@ -17,7 +17,7 @@ Data that arrives lowers the usual loss, but only by what its last second proves
 | The fix | 7.1 | 3 | 2 |
 | Tried in its place: allow 20% at most | 8.8 | 1 | Not run |
 
-The last was not kept. Where every path is lossy it searches too much, and fails `TestLossOnEveryPathDrawsFewTestsAndMoves`. Why real daemons fare worse than simulated ones is not known.
+The last was not kept. Where every path is lossy it searches too much, and fails `TestLossOnEveryPathDrawsFewTestsAndMoves`.
 
 **Cost.** Where every path loses 3%, a slow flow's sender sent 3% more probes and reports, and moved it no more often. Loss on the way back alone cost nothing more.
 
@@ -25,6 +25,19 @@ The last was not kept. Where every path is lossy it searches too much, and fails
 
 **Third fix.** Traces showed a flow going from one idle lane's lossy path to the next. Those are [now tested together](most-paths-lossy.md). The late faults went from 3 of 1,800 to none.
 
-**Still open.** That is too few to call it fixed. Until a search has found a sound path there is no best one.
+**Fourth fix: why real daemons fared worse.** The simulation had 0 late faults of 1,800, and the bug was to be closed. Real daemons on busy cores still had 10 of 90.
+Their traces showed tolerances of 30 to 43%. The best path counted only while no path had a queue, and one round trip that was 5 ms late on any path passed for one. The simulated paths had no jitter.
+Between Laneway hosts a queue now counts from 105 ms, unless either says that it is overloaded.
 
-**Test.** `TestLossThatHasPassedDoesNotKeepASlowFlowOnALossyPath`, in `internal/sim`. `TestSlowFlowsLeaveSixLossyPathsOfEight` is an expected failure.
+| Faults that outlast 3 s | Before | Now |
+|---|---|---|
+| Simulated, with up to 1 ms of jitter each way | 6 of 90 | 7 of 240 |
+| 4 ms | 40 of 90 | 10 of 240 |
+| 20 ms | 51 of 90 | 16 of 240 |
+| Real daemons, with 50 pings a second. The machine was busier before | 10 of 90 | 0 of 90 |
+
+Telling a queue from jitter by the round trip's variation gave 13 of 90 at 4 ms, and nothing at 20. Doing so too where a queue narrows a search gained little or nothing.
+
+**Still open.** Until a search has found a sound path there is no best one. Toward a Nebula, jitter still passes for a queue.
+
+**Test.** `TestLossThatHasPassedDoesNotKeepASlowFlowOnALossyPath`, in `internal/sim`. `TestSlowFlowsLeaveSixLossyPathsOfEight` fails at over 8 late faults of 60, as it did with jitter. Any fewer are an expected failure.
