@@ -3,6 +3,7 @@
 None is traced. Unless a line says otherwise, it was seen once or twice, and nobody has tried again. The testers were models.
 
 - After failover to a path that is 30 times slower, TCP [can, rarely, stall for over 2 s](slower-failover.md#what-is-left).
+- In the simulation, waves of dead paths [stalled busy hosts for 3.9 s](bugs/waves-on-busy-hosts.md), once in 1,700 seeds. It has not shown in 2,400 since.
 - After a Nebula relay restarted, [one pair of twelve lost 3.3 s](bugs/restarted-nebula-relay-stays-shut.md).
 - On one kind of full shaper, [UDP to a Nebula loses 16 to 28%](bugs/full-path-to-nebula-stalls-tcp.md), where a Nebula sender's loses 8%.
 - With 60 daemons on a machine that is out of CPU, [ours took up to 27 s to start, and transfers stalled for over 30 s](drill-of-900.md#the-fourth-question). That was with the default qdisc, and has not been run since.

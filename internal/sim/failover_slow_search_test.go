@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -183,8 +182,7 @@ func TestHubLeadsACrowdOfNebulasOffThreeDeadPaths(t *testing.T) {
 // Both hosts are often kept from running. The first three seeds stall if a search leaves many of its ports to its last round.
 func TestBusyHostsOutliveThreeWavesOfDeadPaths(t *testing.T) {
 	t.Parallel()
-	open := []uint64{1524}
-	for _, seed := range append([]uint64{127, 131, 189}, open...) {
+	for _, seed := range []uint64{127, 131, 189, 1524} {
 		s := newScene(t, seed)
 		a, b := s.AddHost("a"), s.AddHost("b")
 		a.Knows(b)
@@ -202,15 +200,7 @@ func TestBusyHostsOutliveThreeWavesOfDeadPaths(t *testing.T) {
 			s.Net.SetAll(sim.Link{Delay: ms / 2})
 			s.run(second)
 		}
-		var symptom error
-		for _, f := range flows {
-			symptom = cmp.Or(symptom, overdue(f))
-		}
-		if slices.Contains(open, seed) {
-			knownbug.Sometimes(t, "waves-on-busy-hosts", symptom)
-		} else {
-			s.check(symptom)
-		}
+		s.stallsAtMost(promise, flows)
 	}
 }
 

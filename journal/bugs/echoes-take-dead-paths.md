@@ -20,6 +20,9 @@ Doing so only once the base has surely failed gave 0.41 s and 3, or 0.57 s and 4
 
 **Left.** Those three lasted for the 9 s of the run, and were not traced. It is about the share that `path.Shared` accepts: a silent peer is tried on 42 ports, and then on two in each round.
 
+Measured again, 7 seeds of 1,500 miss, where 44 ports that all take dead paths would explain 4. A peer that hears nothing does not search, so only more ports would help, and `TestPausedHubIsLeftInPeace` leaves no room for them.
+A peer could say in its Hello that it has few others, and so can bear a wide search. That was not built, as it changes the wire and does nothing for hubs.
+
 **Test.** `TestBothEndsMoveToTheOnePathThatEachHasFound` took 2.2 s on one seed of three and failed on the others. It now takes 0.2 s.
 
 **Still open.** `TestIdlePairFindsTheOnePathOfEightThatIsLeft` shows what is left, as an expected failure. It did so on 5 seeds of 1,000.

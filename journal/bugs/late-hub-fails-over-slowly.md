@@ -10,4 +10,7 @@ With stops of 150 ms, 7 seeds of 30 had a silence of over 3 s, and now none. The
 **Left.** Each round of the peer's search, and of the hub's own, waits for the hub, and the timeouts are lengthened for its lateness. A failover of over a second loses two pings, which is a silence of 3 s.
 With stops of 300 ms, one peer of 200 is silent for 3.15 s on 1 seed of 8. With 400 ms, 1 to 7 are on every seed, for up to 4.05 s.
 
+**A wrong guess: leave the hub's own pauses out of its search's timeouts.** In three traced cases the hub moved within two of its spells of running, so there was little to leave out.
+In two, both directions were dead, and the peer and the hub left their paths up to 0.9 s apart. In all, the move came within 2.8 s of the fault, and the rest of the silence was the wait for a ping.
+
 **Tests.** `TestLateServerLeavesADeadPath`, and `TestVeryLateServerLeavesADeadPath` as an expected failure.

@@ -56,7 +56,9 @@ These are 100 simulated runs each, with seven paths of eight dead.
 
 What is left in the last two rows is [a search that misses](nat-and-most-paths-dead.md).
 
-**Cost.** One datagram in 5.5 s for each such tunnel, and its answer. The peer counts each probe as an `unknown_index` drop.
+On real daemons, with all four ways in dead, the hub reached the host in 0.8 s in one run. With 0.2.0 it had not in 25 s.
+
+**Cost.** One datagram in 5.5 s for each such tunnel, and the four recv_errors that answer it. Beyond 5,500 such hosts, they use up a hub's budget of those, and the rest fall back on a sealed probe. The peer counts each probe as an `unknown_index` drop.
 
 **Still open.** The fault is found up to 5.5 s late, or by the next update if the peer is a lighthouse. A peer that sends no recv_errors is not watched.
 

@@ -31,6 +31,7 @@ The links are asked only when a search or a third call needs them. Eight runs, o
 - Trying one hop a round, from the second. A new tunnel with Nebula then took 2.8 s.
 
 **What is left.** A UDP socket can name a link but not a gateway, and the daemon changes no route. So no fix is possible for two gateways on one link, short of `fib_multipath_hash_policy=1`.
+By reading, a raw socket with `IP_HDRINCL` could name one, but it needs `CAP_NET_RAW` and has no segmentation offload, so it was not tried.
 A path that is held [to keep the pool out of the overlay](pool-enters-the-overlay.md) keeps to the first hop.
 
 **Tests.** `TestAPathMayBeHeldOnlyToAnEqualNextHop` (package nic). In `e2e`, `TestAnUnnumberedHostLeavesADeadNextHop` and `TestAnUnnumberedHostMakesTunnelsBesideADeadNextHop`.

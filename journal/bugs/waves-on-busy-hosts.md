@@ -1,4 +1,4 @@
-# Open: waves of dead paths can stall busy hosts for 4 s
+# Waves of dead paths could stall busy hosts for 4 s
 
 **Found by** [end-to-end runs on busy cores](../intermittent-failures.md#what-is-left) (K14): three paths die, then four others, then all but one, for 4 s each and 1 s apart.
 
@@ -16,4 +16,6 @@ Rounds of 16 after the sixth gained nothing.
 
 **Cost.** A peer that pauses for a second gets up to 10 more probes from each busy peer. A longer pause costs no more than before.
 
-**Test.** `TestBusyHostsOutliveThreeWavesOfDeadPaths` requires three of those four seeds, which failed before. A change to path control redraws them all. After the latest, one of 1,700 seeds stalls, for 3.9 s. It was not traced, and is an expected failure.
+**Test.** `TestBusyHostsOutliveThreeWavesOfDeadPaths` requires three of those four seeds, which failed before. A change to path control redraws them all. After one such change, one of 1,700 seeds stalled, for 3.9 s.
+
+**That no longer shows.** Of 2,400 seeds, the longest stall is 2.0 s. No fix was aimed at it and it was never traced, so it is among the [sightings](../sightings.md). The test now requires its seed too.
