@@ -11,3 +11,16 @@ Models wrote a script for each bug that they found from outside. Another ran the
 | `field-throttled-lane-is-kept` | 14 s on a throttled path, for a target of 5 |
 | `user-hard-nats-get-no-lanes` | 72% of the paths, for a limit of 75 |
 | `record-chaos`, seed 689160, twice | In the second run, a Nebula 1.10.3 and a Laneway, both behind random-port NATs, stalled for up to 21 s after a da8302b host restarted. It resembles [a known bug](bugs/relayed-nebula-is-stranded.md), and is not traced |
+
+## The rerun after e63b8897
+
+Models ran each script once, on busy cores, at commits from e63b8897 to ba122c89 and aeee1187. `record-chaos` was not run, and `audit-chaos` has [its own page](chaos-on-fresh-seeds.md). `lanelab demo` passed. All passed but these:
+
+| Script | Result |
+|---|---|
+| `check-dead-paths-from-nebula` | TCP stalled for 7.5 s: [open](bugs/tcp-stalls-with-nebula.md) |
+| `user-hard-nats-get-no-lanes` | 60% of the paths, where it wants 75. It misses that rate at 0.2.0 too |
+| `operator-loss-alert-never-fires` | Missed one reading of 132, and then passed four times |
+| `field-pace-holds-fast-nebula-back` | Made no tunnel. The build of Nebula that it needs was not there |
+| `ledger-own-lighthouse-is-the-second-copy`, `ledger-second-restore-wipes-the-ledger` | Their set-up needs a join that no counting ledger stores, which is now refused |
+| `ledger-restore-blocks-for-ever` | Takes the export's digest for an entry. A corrected copy passes |
