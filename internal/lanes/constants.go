@@ -40,6 +40,8 @@ const (
 	rateMemory = 100 * time.Millisecond
 	// fullLoss is the loss at which a lane is taken to be pushing against a limit.
 	fullLoss = 0.002
+	// slowStartLoss is how long a link's loss is put down to a new transfer, whose queue has yet to be seen.
+	slowStartLoss = 500 * time.Millisecond
 	// Light flows are spread over the lanes once together they pass spreadRate, in bit/s, and until they fall to half of it.
 	spreadRate = 10e6
 	// farMargin is how much longer than the base's a path may be and still take light flows.

@@ -1,9 +1,11 @@
 package lanes_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
 	"laneway/internal/sim"
@@ -110,5 +112,24 @@ func TestLanesThatFillTheCandidatesHaveAPathToMoveToOnEveryLink(t *testing.T) {
 		if s.b.LanesUp(s.a) != 20 || len(link.ports) == 0 {
 			s.Errorf("beside %d lanes, %d free paths by the second link are probed", s.b.LanesUp(s.a), len(link.ports))
 		}
+	})
+}
+
+// Slow start overflows a short queue before any probe has shown it to stand.
+func TestTransfersThatBeginTogetherPutNothingOnABackup(t *testing.T) {
+	eachSeed(t, 1, sim.Link{Delay: ms / 20, Rate: 40e6, Queue: 11 * ms / 2}, func(s scene) {
+		backup := s.startWithBackup()
+		for range 8 {
+			s.w.AddTransfer(s.b, s.a, sim.TransferOptions{})
+		}
+		s.steady(s.b, s.a, 8, 10*ms)
+		if s.w.Run(300 * ms); backup.received > 0 {
+			s.Fatalf("in slow start the backup got %d datagrams", backup.received)
+		}
+		var symptom error
+		if s.w.Run(3 * second); backup.received > 0 {
+			symptom = fmt.Errorf("beside a full link the backup got %d datagrams", backup.received)
+		}
+		knownbug.Sometimes(s, "full-link-passes-for-lossy", symptom)
 	})
 }

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -21,6 +22,8 @@ type pairChooser struct {
 	// drawn is those that the scheduler's candidates come from. redrawn says that one has come back, and no train has left since.
 	drawn   []*candidates.Pair
 	redrawn bool
+	// lossySince is when the record first called the base's link lossy, or 0.
+	lossySince mono.Time
 }
 
 // costLimit returns what a lane's path may cost. A search that has not moved the base in time may take any.
@@ -52,9 +55,16 @@ func (pc *pairChooser) leftForLoss(route plane.Path) bool {
 // onLossyLink reports whether the base's link loses too much, with no queue to explain it. Each of its paths is then only as bad as the others.
 // Data must be lost too, as a filter that admits few ports drops only the probes from the rest.
 func (pc *pairChooser) onLossyLink(now mono.Time) bool {
+	if !pc.record.LinkIsLossy(pc.base().Route, now) {
+		pc.lossySince = 0
+		return false
+	}
+	pc.lossySince = cmp.Or(pc.lossySince, now)
 	loses := func(l *lane) bool { return l.path != nil && l.loss() > path.FairLoss/2 }
-	queued := func(l *lane) bool { return l.path != nil && l.path.RTT.Queued() }
-	return pc.record.LinkIsLossy(pc.base().Route, now) && slices.ContainsFunc(pc.lanes, loses) && !slices.ContainsFunc(pc.lanes, queued)
+	queued := func(l *lane) bool {
+		return l.path != nil && (l.path.RTT.Queued() || l.isNewlyLoaded(now) && now.Sub(pc.lossySince) < slowStartLoss)
+	}
+	return slices.ContainsFunc(pc.lanes, loses) && !slices.ContainsFunc(pc.lanes, queued)
 }
 
 // usablePairs returns those that lanes may take within a limit of cost.
