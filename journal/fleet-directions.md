@@ -18,11 +18,10 @@ They were weighed by reasoning, and the last was built.
 | A new type of datagram | A host cannot tell which lighthouse is a Nebula, and 0.2.0 would count each as a bad header. Listing the joined ones would take a new policy at each join |
 | **A signed extract, behind the header of a recv_error for index 0** | It is in clear, as a handshake's certificate is |
 
-The query is the sender's own extract. That proves that it has had a policy, so a lighthouse stays silent to strangers, and it also carries the news the other way. It is padded, so no answer is longer.
+The query is the sender's own extract. That proves that it has had a policy, so a lighthouse stays silent to strangers. It is padded, so no answer is longer.
 A lighthouse with the same extract does not answer, and checks no signature. So an outage of the authority costs it nothing, and hosts that have a tunnel to a lighthouse do not even ask.
 
 ## Cost and limits
 
-- A shut gate admits the lighthouses of later rules, even one that was revoked after those. It does the same for the lighthouses of its own rules, so no way of delivering the policy would avoid that.
+- Directions open no gate. At first they named the lighthouses, and a shut gate admitted those, which [let a revoked one in](bugs/revoked-lighthouse-opens-a-shut-one.md). So the second bug is still open.
 - A host is still stranded if every lighthouse that it knows has moved too, or if its policy is 0.2.0's. Set `fleet.authorities` there.
-- A fleet with about 60 lighthouses or more has no extract.

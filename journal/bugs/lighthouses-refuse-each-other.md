@@ -1,12 +1,14 @@
-# A lighthouse that missed another's arrival kept the fleet shut
+# Open: a lighthouse that missed another's arrival keeps the fleet shut
 
-**Found by** a tester, a model: `v1-lighthouses-refuse-each-other`. It was a cost of [the gate](../starting-gate.md).
+**Found by** a tester, a model: `v1-lighthouses-refuse-each-other`. It is a cost of [the gate](../starting-gate.md).
 
-**How it showed.** South was off while west replaced north. After a power cut with no authority, west waited for south, whose gate refused west.
+**How it shows.** South is off while west replaces north. After a power cut with no authority, west waits for south, whose gate refuses west.
 
-**Cause.** A shut gate admitted only the lighthouses that the host's own policy named.
+**Cause.** A shut gate admits only the lighthouses that the host's own policy names.
 
-**Fix.** West shows south its [directions](../fleet-directions.md), which the authority has signed. South then admits the lighthouses of those later rules, and fetches the policy from west.
-We had thought that the policy would have to pass through a tunnel that carries no data.
+**Tried, and undone.** West showed south signed [directions](../fleet-directions.md) that named it, and south admitted it. That [let a revoked lighthouse in](revoked-lighthouse-opens-a-shut-one.md), which is worse.
+South cannot tell the two cases apart: north, which it cannot reach, may hold west's revocation.
 
-**Tests.** `TestAStartingLighthouseHearsOneThatItsPolicyLacks` and `TestAFleetReturnsThoughALighthouseMissedAnothersArrival`.
+**What ends it.** The authority's return, or `fleet.admit_unconfirmed` on south.
+
+**Test.** `TestAFleetReturnsThoughALighthouseMissedAnothersArrival`, in `e2e`, as an expected failure.

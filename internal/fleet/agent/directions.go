@@ -26,22 +26,10 @@ func (a *Agent) Direct(theirs []byte) []byte {
 	if p == nil || !p.Key.Named(theirs) || bytes.Equal(theirs, p.Directions) || !a.directing.Allow() {
 		return nil
 	}
-	d, err := policy.OpenDirections(theirs, p.Key)
-	if err != nil {
+	if _, err := policy.OpenDirections(theirs, p.Key); err != nil {
 		return nil
 	}
-	if last := a.shown.Load(); last == nil || d.Changed.After(last.Changed) {
-		a.shown.Store(d)
-	}
 	return p.Directions
-}
-
-// laterLighthouses returns those of later rules than p's, if this host has been shown any.
-func (a *Agent) laterLighthouses(p *policy.Signed) []netip.Addr {
-	if d := a.shown.Load(); d != nil && d.Changed.After(p.Rules.Changed) {
-		return d.Lighthouses
-	}
-	return nil
 }
 
 // seekDirections asks for them, until ctx ends, whenever neither the authority nor gossip can bring a policy.

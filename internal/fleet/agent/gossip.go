@@ -101,7 +101,7 @@ func (a *Agent) updateNode(node *gossip.Node) {
 		node.Refuse(p.Serial)
 	}
 	a.inForce.Store(state.Policy)
-	a.Gate.follow(node, slices.Concat(role.Lighthouses, a.laterLighthouses(state.Policy)))
+	a.Gate.follow(node, role.Lighthouses)
 
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
-	"net/netip"
 	"slices"
-	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/wire"
@@ -18,19 +16,11 @@ const directionsPrefix = "laneway fleet directions\x00"
 // themselves and fit a datagram, since a host that lacks them may be able to make no tunnel.
 type Directions struct {
 	Authorities []config.HostPort `json:"authorities"`
-	Lighthouses []netip.Addr      `json:"lighthouses"` // but for revoked ones
-	Changed     time.Time         `json:"changed"`     // as in Rules
 }
 
 // SignDirections sets those of a policy, unless they are too long: the fleet's key, a signature and JSON.
 func (p *Policy) SignDirections(key ed25519.PrivateKey) {
-	d := Directions{Authorities: p.Authorities, Changed: p.Rules.Changed}
-	for _, l := range p.Rules.Lighthouses {
-		if !slices.Contains(p.RevokedLighthouses, l.Addr) {
-			d.Lighthouses = append(d.Lighthouses, l.Addr)
-		}
-	}
-	body, err := json.Marshal(d)
+	body, err := json.Marshal(Directions{Authorities: p.Authorities})
 	p.Directions = slices.Concat(key.Public().(ed25519.PublicKey), ed25519.Sign(key, append([]byte(directionsPrefix), body...)), body)
 	if err != nil || len(p.Directions) > wire.MaxDirections {
 		p.Directions = nil
