@@ -24,4 +24,5 @@ A lighthouse with the same extract does not answer, and checks no signature. So 
 ## Cost and limits
 
 - Directions open no gate. At first they named the lighthouses, and a shut gate admitted those, which [let a revoked one in](bugs/revoked-lighthouse-opens-a-shut-one.md). So the second bug is still open.
+- They have the lighthouses' grants, for [a host that missed a promotion](bugs/promoted-lighthouse-is-refused.md). Those only restore groups to a lighthouse that the host's own policy names.
 - A host is still stranded if every lighthouse that it knows has moved too, or if its policy is 0.2.0's. Set `fleet.authorities` there.

@@ -6,10 +6,12 @@
 
 **Cause.** A host [refuses a certificate with other groups that began before a grant](demotion-misses-unrecorded-key.md), and the fleet backdates by 5 minutes. For any other peer the next policy ends that. Here only the refused peer had it.
 
-**Fix** (`policy/grants.go`). A lighthouse's certificate is taken to be backdated. One that the fleet signed before the grant is on the blocklist anyway.
+**Fix.** The lighthouse's [directions](../fleet-directions.md) have its grant, signed. A host that is cut off asks for them, and accepts the groups of a later grant than its policy's.
+
+**A first fix that was wrong.** It took every lighthouse's certificate to be backdated, which [let a demoted one keep a group](demoted-lighthouse-keeps-a-group.md).
 
 **Not chosen.** Backdating less after a grant would cut a host off from peers with slow clocks, and would not help `cert sign`.
 
-**Cost.** A certificate for a lighthouse that `nebula-cert` signed in the 5 minutes before its demotion, and that is not on record, stays valid.
+**Cost.** The host waits about 5 s for the answer. Lighthouses' groups travel in clear, as they do in a handshake. If the grants do not fit a datagram (about ten lighthouses with set groups), or the host's policy is 0.2.0's, it waits for the authority or another lighthouse.
 
 **Test.** `TestAHostThatMissedALighthousesPromotionStillAdmitsIt`.

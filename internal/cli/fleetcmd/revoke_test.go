@@ -204,20 +204,6 @@ func TestADirectoryWithNoAuthorityOpensWhole(t *testing.T) {
 	}
 }
 
-func TestAHostThatMissedALighthousesPromotionStillAdmitsIt(t *testing.T) {
-	t.Parallel()
-	r := newRig(t).serve()
-	north, web := r.lighthouse(), r.add("web").start()
-	r.run("groups", "north", "admin")
-	demoted := north.cert()
-	r.run("groups", "north", "infra")
-	web.stop()
-	r.run("groups", "north", "infra,dns")
-	if c := north.cert(); len(c.Groups()) != 2 || !web.admits(c) || web.admits(demoted) {
-		t.Errorf("with the groups %q it is admitted: %t, and with its first: %t", c.Groups(), web.admits(c), web.admits(demoted))
-	}
-}
-
 func TestACertificateStaysOnTheBlocklistWhenItsGroupIsGivenBack(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).serve()

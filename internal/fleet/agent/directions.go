@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"reflect"
 	"slices"
 	"time"
 
@@ -50,8 +51,15 @@ func (a *Agent) seekDirections(ctx context.Context) {
 			continue
 		}
 		found := state.ask(ctx, cfg, func(addr netip.Addr) bool { return id.IsOwn(addr) || slices.Contains(peers, addr) })
-		if len(found) > 0 {
-			a.directed.Store(&found)
+		if len(found.Authorities) > 0 {
+			a.directed.Store(&found.Authorities)
+		}
+		if found.Grants.Merge(state.directedGrants); len(found.Grants) > 0 && !reflect.DeepEqual(found.Grants, state.directedGrants) {
+			a.amend(ctx, func(now *State) *State {
+				next := *now
+				next.directedGrants = found.Grants
+				return &next
+			})
 		}
 	}
 }
@@ -62,8 +70,8 @@ func isUnreachable(err error) bool {
 	return err != nil && !answered
 }
 
-// ask returns the authorities that the lighthouses, but for some, know of and the host does not.
-func (s *State) ask(ctx context.Context, cfg *config.Config, except func(netip.Addr) bool) []config.HostPort {
+// ask returns the directions of the lighthouses, but for some, without the authorities that the host knows of.
+func (s *State) ask(ctx context.Context, cfg *config.Config, except func(netip.Addr) bool) policy.Directions {
 	var remotes []config.HostPort
 	for _, l := range s.Policy.Rules.Lighthouses {
 		if !except(l.Addr) && s.Policy.Directions != nil {
@@ -71,10 +79,12 @@ func (s *State) ask(ctx context.Context, cfg *config.Config, except func(netip.A
 		}
 	}
 	var unknown []config.HostPort
-	for _, address := range s.dialer(cfg, nil).Ask(ctx, remotes, s.Policy.Directions) {
+	found := s.dialer(cfg, nil).Ask(ctx, remotes, s.Policy.Directions)
+	for _, address := range found.Authorities {
 		if !slices.Contains(unknown, address) && !slices.Contains(s.authorities(cfg), address) {
 			unknown = append(unknown, address)
 		}
 	}
-	return unknown
+	found.Authorities = unknown
+	return found
 }

@@ -36,7 +36,7 @@ func (s *State) RenewExpired(ctx context.Context, cfg *config.Config, m pki.Mate
 	defer r.witness.close()
 	err := r.client.Identify(ctx, m.Curve, m.Key)
 	if isUnreachable(err) {
-		if directed = s.ask(ctx, cfg, s.hasAddr); len(directed) > 0 {
+		if directed = s.ask(ctx, cfg, s.hasAddr).Authorities; len(directed) > 0 {
 			err = r.client.Identify(ctx, m.Curve, m.Key)
 		}
 	}

@@ -17,7 +17,7 @@ func (s *State) Revoked() []string { return slices.Concat(s.kept, s.Policy.Block
 // Expels is for pki.Material.
 func (s *State) Expels(c cert.Certificate) bool {
 	p := s.newerRefused()
-	return s.Policy.Expels(c) || p != nil && p.Expels(c)
+	return s.Policy.ExpelsDespite(c, s.directedGrants) || p != nil && p.ExpelsDespite(c, s.directedGrants)
 }
 
 // newerRefused returns nil once the policy in force has caught up.

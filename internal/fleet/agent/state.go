@@ -33,6 +33,8 @@ type State struct {
 	refused *policy.Signed
 	// listed is what the authority has told of the certificates that the host's own blocklist names.
 	listed policy.Holders
+	// directedGrants are those that lighthouses have given in their directions. They are not stored, as the host can ask again.
+	directedGrants policy.Grants
 	// blank says that the host has yet to catch up since it began with no stored state. It may have lost a policy that no other has.
 	blank bool
 }

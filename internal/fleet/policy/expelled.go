@@ -47,11 +47,14 @@ func indexExpulsions(all []Expulsion) expulsions {
 }
 
 // Expels reports whether a certificate of the fleet's own CAs is a revoked machine's, or has a group that its machine has lost.
-func (s *Signed) Expels(c cert.Certificate) bool {
+func (s *Signed) Expels(c cert.Certificate) bool { return s.ExpelsDespite(c, nil) }
+
+// ExpelsDespite is Expels for a host that has had grants in Directions.
+func (s *Signed) ExpelsDespite(c cert.Certificate, directed Grants) bool {
 	if !slices.Contains(s.Lineage, c.Issuer()) {
 		return false
 	}
-	if s.exceedsGrant(c) {
+	if s.Grants.exceededBy(c, directed) {
 		return true
 	}
 	key, found := hex.EncodeToString(c.PublicKey()), s.expulsions.byName[c.Name()]

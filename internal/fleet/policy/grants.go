@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/slackhq/nebula/cert"
-
-	"laneway/internal/pki"
 )
 
 // Grant describes a machine whose groups have been set, so that its earlier certificates with others are refused even if they are not on record.
@@ -45,17 +43,20 @@ func (all Grants) Merge(more Grants) {
 	}
 }
 
-// exceedsGrant reports whether c has a group that its machine has lost since c was signed.
-func (p *Policy) exceedsGrant(c cert.Certificate) bool {
+func (g *Grant) lacksGroupOf(c cert.Certificate) bool {
+	return slices.ContainsFunc(c.Groups(), func(group string) bool { return !slices.Contains(g.Groups, group) })
+}
+
+// exceededBy reports whether c has a group that its machine has lost since c began, and that no later one of others gives back.
+func (all Grants) exceededBy(c cert.Certificate, others Grants) bool {
 	if len(c.Networks()) == 0 {
 		return false
 	}
-	addr, signed := c.Networks()[0].Addr(), c.NotBefore().Unix()
-	// The fleet backdates what it signs, so a certificate from just after a grant passes for one from before it, until the host
-	// has the next policy. A lighthouse may be the only one that can bring that, so its certificate is taken to be backdated.
-	if p.Rules.IsLighthouse(addr) {
-		signed = c.NotBefore().Add(pki.ClockSlack + time.Second).Unix()
+	addr := c.Networks()[0].Addr()
+	g := all.Find(addr, c.Name())
+	if g == nil || c.NotBefore().Unix() > g.At || !g.lacksGroupOf(c) {
+		return false
 	}
-	g := p.Grants.Find(addr, c.Name())
-	return g != nil && signed <= g.At && slices.ContainsFunc(c.Groups(), func(group string) bool { return !slices.Contains(g.Groups, group) })
+	other := others.Find(addr, c.Name())
+	return other == nil || !other.Time().After(g.Time()) || other.lacksGroupOf(c)
 }

@@ -3,7 +3,6 @@ package protocol
 import (
 	"context"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,19 +14,24 @@ import (
 // directionsTime is how long a lighthouse has to answer. One that has the same directions does not.
 const directionsTime = time.Second
 
-// Ask shows a host's directions at the real addresses of lighthouses, and returns the authorities in any others that they have.
-func (d *Dialer) Ask(ctx context.Context, lighthouses []config.HostPort, own []byte) []config.HostPort {
-	found := make([][]config.HostPort, len(lighthouses))
+// Ask shows a host's directions at the real addresses of lighthouses, and returns the sum of any others that they have.
+func (d *Dialer) Ask(ctx context.Context, lighthouses []config.HostPort, own []byte) policy.Directions {
+	found := make([]policy.Directions, len(lighthouses))
 	var all sync.WaitGroup
 	for i, at := range lighthouses {
 		all.Go(func() {
 			if theirs, err := policy.OpenDirections(d.askOne(ctx, at, own), d.Key); err == nil {
-				found[i] = theirs.Authorities
+				found[i] = *theirs
 			}
 		})
 	}
 	all.Wait()
-	return slices.Concat(found...)
+	sum := policy.Directions{Grants: policy.Grants{}}
+	for _, theirs := range found {
+		sum.Authorities = append(sum.Authorities, theirs.Authorities...)
+		sum.Grants.Merge(theirs.Grants)
+	}
+	return sum
 }
 
 // askOne returns nil for want of an answer, whatever the cause.
