@@ -30,3 +30,16 @@ The same method, after the fixes to fragments, handovers and relays. The sandbox
 | `single` | 8.2, 9.0, 8.3 | 9.5, 9.4, 9.8 |
 
 That is too noisy to show a small cost, but `main-loss` has the lower median for the third time. None of these cases has a relay or a Nebula, where most of those fixes act.
+
+## At 5ed00297
+
+The same method, on an idle host, with five runs of each. The fixes to narrow links, first gaps, longer paths, gateways and relays are in.
+
+| Median (range) | Gbit/s at 74acca17 | At 5ed00297 | Gbit per CPU-second, before and after |
+|---|---|---|---|
+| `main` | 18.3 (18.1–18.4) | 18.1 (18.1–18.3) | 2.38, 2.72 |
+| `main-loss` | 18.0 (16.7–18.2) | **17.6 (17.1–17.8)** | 2.40, 2.60 |
+| `unshaped8` | 37.6 (35.1–38.5) | 37.4 (35.4–38.7) | 2.74, 2.74 |
+| `single` | 10.5 (9.6–11.1) | 10.6 (9.7–10.9) | 3.26, 3.24 |
+
+`main-loss` has the lower median for the fourth time, by 2%, though the slowest run was 74acca17's. What the fixes cost a relay, or a Nebula's peer, was not timed.
