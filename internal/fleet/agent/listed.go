@@ -53,7 +53,10 @@ func (s *State) expelsOrRenews(blocklist []string) func(cert.Certificate) bool {
 	}
 	return func(c cert.Certificate) bool {
 		return s.Expels(c) || slices.ContainsFunc(byName[c.Name()], func(h policy.Holder) bool {
-			return h.RenewedBy(policy.Holder{Key: hex.EncodeToString(c.PublicKey()), Name: c.Name(), Groups: c.Groups(), Addrs: pki.AddrsOf(c.Networks()), Subnets: c.UnsafeNetworks()})
+			return h.RenewedBy(policy.Holder{
+				Key: hex.EncodeToString(c.PublicKey()), Name: c.Name(), Groups: c.Groups(),
+				Addrs: pki.AddrsOf(c.Networks()), Subnets: c.UnsafeNetworks(), Version: c.Version(),
+			})
 		})
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/slackhq/nebula/cert"
+
 	"laneway/internal/pki"
 )
 
@@ -17,13 +19,14 @@ type Holder struct {
 	Groups  []string       `json:"groups,omitempty"`
 	Addrs   []netip.Addr   `json:"addrs,omitempty"`
 	Subnets []netip.Prefix `json:"subnets,omitempty"`
+	Version cert.Version   `json:"version,omitempty"` // 0 if it is not known
 }
 
 // RenewedBy is false for a certificate with fewer rights, as listing the old one is how a host is demoted.
-// One with no IPv6 address may be the version 1 partner of one that has them.
+// One of version 1 needs no IPv6, which its version 2 partner carries.
 func (h Holder) RenewedBy(next Holder) bool {
 	addrs, subnets := h.Addrs, h.Subnets
-	if !slices.ContainsFunc(next.Addrs, netip.Addr.Is6) {
+	if next.Version < cert.Version2 {
 		addrs, subnets = slices.DeleteFunc(slices.Clone(addrs), netip.Addr.Is6), slices.DeleteFunc(slices.Clone(subnets), pki.IsIPv6)
 	}
 	return h.Key == next.Key && h.Name == next.Name && pki.HasAll(next.Groups, h.Groups) && pki.HasAll(next.Addrs, addrs) && pki.HasAll(next.Subnets, subnets)

@@ -36,7 +36,7 @@ func (h *Host) Holders(now time.Time) policy.Holders {
 	found := policy.Holders{}
 	for _, i := range h.Issued {
 		if !i.Blocked && now.Before(i.Lapses()) {
-			found[i.Fingerprint] = policy.Holder{Key: h.ID, Name: i.Name, Groups: i.Groups, Addrs: i.Addrs, Subnets: i.Subnets}
+			found[i.Fingerprint] = policy.Holder{Key: h.ID, Name: i.Name, Groups: i.Groups, Addrs: i.Addrs, Subnets: i.Subnets, Version: i.Version}
 		}
 	}
 	return found

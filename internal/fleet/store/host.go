@@ -69,7 +69,8 @@ type Issued struct {
 	Name        string         `json:"name"`
 	Addrs       []netip.Addr   `json:"addrs"` // never empty
 	Groups      []string       `json:"groups,omitempty"`
-	Subnets     []netip.Prefix `json:"subnets,omitempty"` // 0.2.0 records none
+	Subnets     []netip.Prefix `json:"subnets,omitempty"` // 0.2.0 records none, and no Version
+	Version     cert.Version   `json:"version,omitempty"`
 	NotAfter    time.Time      `json:"not_after"`
 	// Blocked says that it is on the blocklist, even if its host is not revoked.
 	Blocked bool `json:"blocked,omitempty"`
@@ -88,11 +89,10 @@ func (i Issued) Lapses() time.Time { return i.NotAfter.Add(pki.ClockSlack) }
 func HostID(key []byte) string { return hex.EncodeToString(key) }
 
 func describe(c cert.Certificate) Issued {
-	i := Issued{Fingerprint: pki.Fingerprint(c), Issuer: c.Issuer(), Name: c.Name(), Groups: c.Groups(), Subnets: c.UnsafeNetworks(), NotAfter: time.Unix(c.NotAfter().Unix(), 0).UTC()}
-	for _, n := range c.Networks() {
-		i.Addrs = append(i.Addrs, n.Addr())
+	return Issued{
+		Fingerprint: pki.Fingerprint(c), Issuer: c.Issuer(), Name: c.Name(), Addrs: pki.AddrsOf(c.Networks()), Groups: c.Groups(),
+		Subnets: c.UnsafeNetworks(), Version: c.Version(), NotAfter: time.Unix(c.NotAfter().Unix(), 0).UTC(),
 	}
-	return i
 }
 
 // Certs parses Certificate.
