@@ -193,7 +193,7 @@ func TestTunnelStaysOffANebulasLinkThatOnlySends(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(a, b node){
 		"after a renewal":  func(a, b node) { renew(a, b, a) },
-		"after an upgrade": func(a, _ node) { a.command(0, "upgrade") },
+		"after an upgrade": func(a, _ node) { _, err := a.Upgrade(a.t.Context()); check(a.t, err) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -105,7 +105,7 @@ A replaced hop is now tested though it is idle, and its idle ways end if their p
 That call [waits 1.5 s, and takes the place of Nebula's own](paused-pair-behind-our-relay.md).
 
 **Cost.** A relay reads the inner header of each frame to or from a Nebula. A renewed 1.6.1 that it calls again pays a handshake. By reading, a pair that has since gone direct ignores the recv_errors, and logs them as spoofed.
-If a caller falls silent within 1.2 s before its relay stops, a stream to it by a second relay ends at once. Nebula's own timers would have ended it within 20 s.
+If a caller falls silent within 1.2 s before its relay stops, a stream to it by a second relay ends at once. Nebula's own timers would have ended it within 20 s. So does one that begins after the stop, if the pair was idle (`v-relay-stopping-relay-ends-an-idle-pairs-other-way`, by a tester, a model). That is the price of sparing the caller a wait of 12 s.
 
 **More tests.** `TestStreamToANebulaThatListsNoRelayOutlivesOneOfTwo`, in `e2e`, guards the case that undid the first attempt.
 `TestStoppingRelayEndsOnlyATunnelThatItsNebulaWouldKeepInVain` and `TestCrashedHostCallsItsRelayedNebula` are in `internal/sim`.
