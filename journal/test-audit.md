@@ -476,7 +476,7 @@ The same model read each hunk of the tests that removes a line, but only the sta
 
 The auditor itself changed `TestLanesDoNotLeaveASoundNextHopForALossyOne`, [for this reason](bugs/lanes-move-for-nothing.md#longer-stalls). No other has checked that.
 
-## Changes after de8e366b that no second model has checked
+## From de8e366b to c63caf53
 
 | Test | Change | Reason given |
 |---|---|---|
@@ -486,3 +486,17 @@ The auditor itself changed `TestLanesDoNotLeaveASoundNextHopForALossyOne`, [for 
 | `TestDiscoveryByDNSOnALighthouse` | Wants SERVFAIL from a Laneway that has just started | It cannot know yet that a name is unused |
 | `TestEntriesThatAHostHandsBackStillLapse` | Restarts its host, and waits | Entries lapse only once hosts report that time |
 | `TestLanesDoNotLeaveASoundNextHopForALossyOne` | Waits 3 s before it repairs the hop | Not every lane had left it |
+
+A tester, a model, later read those. The first three are looser, as their reasons say. The last no longer covers a hop that returns within 3 s. The other two are as strict.
+
+## From 3eac1156 to 0fbc3c6c
+
+Three testers, all models, read the hunks that remove a line. None had written any. All are as strict or stricter, but for these:
+
+| Test | What it no longer holds |
+|---|---|
+| `TestNebulaThatLeavesItsRelayLosesNothing`, and the helper `arriveBy` | A first gap now costs 2 ms, which is [the fix](bugs/veth-reorders-beside-rps.md) |
+| `TestARestoreLeavesASpotHostTheTimeToRenew` | Its first input now asserts that the host is forgotten. That case is [open](bugs/lost-ledger-forgets-running-spot-hosts.md) |
+| `TestAHostThatMissedALighthousesPromotionStillAdmitsIt` | It waits for directions. Admitting at once had let a demoted lighthouse in |
+| `TestVersionOneCertificateLeavesAHostItsIPv6Address` | It covers only one key, by design |
+| `TestNebulaBehindANebulaRelayResumesAfterItsPeerCrashes`, `TestStreamFromNebulaLeavesEachLossyPathInTime` | They were expected failures. The first now asserts once the closes are saved, and the second allows 1 late fault in 50 |

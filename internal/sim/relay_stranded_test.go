@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/slackhq/nebula/cert"
+
 	"laneway/internal/compat"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -123,5 +125,36 @@ func TestCallToAStrandedNebulaTakesThePlaceOfItsOwn(t *testing.T) {
 		s.Net.Send(call)
 		s.run(second)
 		s.want(ours.Stats().Counters.Refused == 1, "%d calls were refused", ours.Stats().Counters.Refused)
+	})
+}
+
+// An old Nebula relay panics if it is asked for an entry while it still has the earlier hop.
+func TestNoRequestPassesACloseThatAnOutageTook(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		s.Versions = []cert.Version{cert.Version1}
+		ours, nebula, hub := s.relayToNebula()
+		hub.Nebula = true
+		s.apart(hub, nil)
+		s.nothingLost(s.meet(ours, nebula, 50*ms))
+		s.run(20 * second)
+		nebula.Kill()
+		ours.Kill()
+		ours.Start()
+		var back, closed, asked bool
+		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
+			if d.From.Addr() != ours.Public || h.Type == wire.TypeHandshake {
+				return true
+			}
+			if back {
+				closed = closed || h.Type == wire.TypeClose
+				asked = asked || h.Type == wire.TypeRelayControl
+				s.want(closed || !asked, "a request came before any close")
+			}
+			return back
+		})
+		s.run(1200 * ms)
+		back = true
+		s.run(promise)
+		s.want(asked, "the relay was never asked")
 	})
 }

@@ -28,3 +28,7 @@ The relay logged our request, but neither close before it. Dropping the first cl
 **Fix.** A request waits until [the close is confirmed, and a close outlives a crash](../confirmed-closes.md). That adds a round trip to the loss above.
 
 **Tests.** `TestNebulaRelayOutlivesARenewalWhileAFarHostIsDown`, `TestNebulaRelayOutlivesARenewalWhoseFirstClosesAreLost` and `TestNebulaRelayOutlivesACrashWhileAFarHostIsDown`, in `e2e`. The relay panicked in the last two.
+
+**A third case.** A tester, a model, lost all that a restarted host sent for a second (`v-relay-call-after-a-crash-panics-a-1-9-relay`). With no request waiting, four unanswered rounds counted as a close that had arrived, and the next request made the relay panic.
+0.2.0 has that too, but only if a program then sends. Since f8fe2e11 the daemon calls its relayed Nebulas unasked, and it showed in 15 runs of 15.
+Such a close now stays due for its 20 s, with nothing more sent unless a request comes, which then waits for proof: `TestNoRequestPassesACloseThatAnOutageTook`.

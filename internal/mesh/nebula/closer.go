@@ -176,6 +176,10 @@ func (c *Closer) Release(t *hostmap.Tunnel, last bool, now mono.Time) {
 // AfterCloses calls request once no close is due to a relay tunnel's peer. It takes the place of an earlier one for the same target.
 func (c *Closer) AfterCloses(relayTunnel *hostmap.Tunnel, target netip.Addr, request func(mono.Time), now mono.Time) {
 	if d := c.byPeer[relayTunnel.Peer.Addr]; d != nil {
+		if len(d.requests) == 0 && d.rounds >= closeRounds {
+			d.rounds = 0
+			d.timer.Set(now)
+		}
 		d.requests[target] = request
 	} else {
 		request(now)
@@ -185,8 +189,11 @@ func (c *Closer) AfterCloses(relayTunnel *hostmap.Tunnel, target netip.Addr, req
 // round sends each close twice. While requests wait, a round counts only if a test behind it is answered, and no probe has been.
 func (c *Closer) round(d *dueCloses, now mono.Time) {
 	primary := c.Table.Primary(d.peer)
+	spent := d.rounds >= closeRounds && len(d.requests) == 0
 	switch {
-	case now >= d.expires || d.answered >= closeRounds || d.rounds >= closeRounds && len(d.requests) == 0:
+	case spent && now < d.expires && primary != nil && !primary.Relayed() && primary.Quirks().RelayPanicsOnMigration:
+		d.timer.Set(d.expires) // all may have been lost, so a request must still wait for proof
+	case spent || now >= d.expires || d.answered >= closeRounds:
 		c.settle(d, now)
 	case primary == nil && slices.ContainsFunc(d.closes, func(due dueClose) bool { return due.stranded }):
 		if d.callAt == 0 {
