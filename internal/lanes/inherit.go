@@ -92,6 +92,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 			k.record.Arrived(l.path, 0, 0, l.timed)
 		}
 	}
+	k.mtu.link = 0 // that of the primary path, which no lane need be on
 	k.fitDevice()
 	k.summary.toldLost, k.summary.txBefore = k.summary.lost(), k.summary.lost()
 	k.summary.peer.Lost, k.summary.rxBefore = a.PeerLost, a.PeerLost

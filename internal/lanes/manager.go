@@ -251,6 +251,8 @@ func (m *Manager) Reroute(t *plane.Tunnel, old *uplink.Set, now mono.Time) {
 		k.paths.Expedite()
 		k.pairs.refreshPairs(now)
 		k.wake(now)
+	} else if k.mtu.deadline() <= now {
+		k.wake(now)
 	}
 }
 

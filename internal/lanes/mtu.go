@@ -131,7 +131,9 @@ func (en *env) moveMTU(to plane.Path, newTunnel bool) {
 
 // fitDevice takes up the MTU of the peer's routes. Longer packets can still come, by a route that was added by hand, and
 // are sliced too: nothing longer is sent than is probed. What our own links would refuse needs no probe.
+// A wider link says nothing of the path beyond it, so the size in force stays until a search has ended.
 func (en *env) fitDevice() {
+	link, size := en.mtu.link, en.mtu.size()
 	en.mtu.device, en.mtu.link = en.host.MTU(en.tunnel), math.MaxInt
 	for _, l := range en.lanes {
 		if l.path != nil {
@@ -140,6 +142,9 @@ func (en *env) fitDevice() {
 	}
 	if en.mtu.full = min(max(en.mtu.device, en.mtu.Frames), en.mtu.link); en.mtu.room != 0 {
 		en.mtu.full = min(en.mtu.full, en.mtu.room)
+	}
+	if m := &en.mtu; link != 0 && m.link > link && m.size() > size {
+		m.Limit, m.Unconfirmed, m.Searched = size, true, m.Searched.Add(-raiseInterval)
 	}
 	en.publishMTU()
 }

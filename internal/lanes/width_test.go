@@ -1,9 +1,12 @@
 package lanes_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
+	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
 	"laneway/internal/sim"
@@ -73,4 +76,92 @@ func TestNothingIsLostForBeingLongerThanOurOwnLink(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAWiderLinkIsNotTakenForAWiderPath(t *testing.T) {
+	for _, delay := range []time.Duration{ms, 140 * ms} {
+		eachSeed(t, 4, sim.Link{Delay: delay, MaxSize: 1400 - 28}, func(s scene) {
+			s.a.Config.Tun.MTU = 1440
+			s.a.Start()
+			s.b.Start()
+			s.setLinkMTU(1300)
+			long := s.w.AddFlow(s.a, s.b, 20*ms, 1440)
+			s.w.Run(5 * second)
+			s.setLinkMTU(1500)
+			s.w.Run(5 * second)
+			long.Stop()
+			if s.w.Run(second); long.Lost() > 0 || s.status().PathMTU != 1340 {
+				s.Errorf("%d of %d packets were lost, and the width is given as %d", long.Lost(), long.Sent, s.status().PathMTU)
+			}
+		})
+	}
+}
+
+func TestAnIdleTunnelTakesUpAWiderLink(t *testing.T) {
+	eachSeed(t, 4, sim.Link{Delay: ms}, func(s scene) {
+		s.a.Config.Tun.MTU = 1440
+		s.start()
+		s.setLinkMTU(1300)
+		s.w.Run(10 * second)
+		s.setLinkMTU(1500)
+		if s.w.Run(100 * ms); s.status().PathMTU != 0 {
+			s.Errorf("the width is given as %d", s.status().PathMTU)
+		}
+	})
+}
+
+// twoWays is a routing table whose first link leads to one address, and whose second leads to all others.
+type twoWays struct {
+	uplinktest.AnyLink
+	first netip.Addr
+}
+
+func (w twoWays) LookUp(q uplink.Query) uplink.Route {
+	if q.To.Addr() == w.first {
+		return w.AnyLink[:1].LookUp(q)
+	}
+	return w.AnyLink[1:].LookUp(q)
+}
+
+// failOverBetween has b reach a and a's backup by links of two MTUs, kills the first, and returns for how long full packets were lost.
+func (s scene) failOverBetween(first, other int) time.Duration {
+	const gap = 20 * ms
+	s.a.Config.Tun.MTU, s.b.Config.Tun.MTU = 1440, 1440
+	backup := s.startWithBackup()
+	cards := uplinktest.AnyLink{
+		{Name: "eth0", Index: 1, MTU: first, Addrs: []netip.Addr{s.b.Public}, Carrier: true},
+		{Name: "eth1", Index: 2, MTU: other, Addrs: []netip.Addr{s.b.Public}, Carrier: true},
+	}
+	s.b.Do(func(m *mesh.Mesh, now mono.Time) {
+		m.SetLinks(uplink.New(cards, twoWays{cards, s.a.Public}, s.b.Config, netip.IPv4Unspecified()), now)
+	})
+	tap := s.w.Net.Tap
+	s.w.Net.Tap = func(d sim.Datagram) bool {
+		return (d.From.Addr() != s.b.Public || d.To.Addr() == s.a.Public || len(d.Data)+28 <= other) && tap(d)
+	}
+	long := s.w.AddFlow(s.b, s.a, gap, 1440)
+	s.w.Run(7 * second)
+	backup.firstIsDead = true
+	s.w.Run(10 * second)
+	long.Stop()
+	s.w.Run(second)
+	return time.Duration(long.Lost()) * gap
+}
+
+func TestFailoverToAWiderLinkOnANarrowPathIsInTime(t *testing.T) {
+	eachSeed(t, 4, sim.Link{Delay: 140 * ms, MaxSize: 1400 - 28}, func(s scene) {
+		if lost := s.failOverBetween(1400, 1500); lost > 3*second {
+			s.Errorf("long packets were lost for %v", lost)
+		}
+	})
+}
+
+func TestFailoverToANarrowerLinkIsInTime(t *testing.T) {
+	eachSeed(t, 4, sim.Link{Delay: 175 * ms}, func(s scene) {
+		var symptom error
+		if lost := s.failOverBetween(1500, 1280); lost > 3*second {
+			symptom = fmt.Errorf("long packets were lost for %v", lost)
+		}
+		knownbug.Always(s, "narrower-backup-is-taken-late", symptom)
+	})
 }
