@@ -29,8 +29,7 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
   A guess is the answer to a probe that the peer had sent to that link's address.
 - `audit-chaos` was clean on 27 of 39 fresh seeds, before most of the fixes that it led to. Seeds 7016 and 7120 lost packets, 7007, 7009, 7017 and 7111 stalled, and 7117 reordered fragments at a receiver of 0.2.0.
 - With `--ms 20 --older released --faults gentle,pauses,paths,hosts`, its seed 9301 had 308 packets out of order from a Nebula after a restart, in one run of three. Seed 9302 stalled TCP through a Nebula relay for 35 s.
-- On starved cores `TestALinkComesAndGoes/to_Nebula/silent` stayed on its backup in 2 runs of 456, and once more with seed 341291507. In the one trace, the dead link's path was held down for five minutes, and no other port of that link was tried.
-  So the link seems to have been left as narrow, and not as silent. Why is not known. In one more of those runs, TCP from the Nebula stalled for 5.3 s.
+- In one of about 450 runs of `TestALinkComesAndGoes/to_Nebula/silent` on starved cores, TCP from the Nebula stalled for 5.3 s.
 
 ## Found by reading
 

@@ -12,14 +12,16 @@ import (
 	"laneway/internal/plane"
 )
 
+func backupPairs(costly bool) []plane.Path {
+	if costly {
+		return []plane.Path{{Addr: remote, Local: backup}}
+	}
+	return nil
+}
+
 func newRigWithBackup() *rig {
 	r := newRig(2 * ms)
-	r.view.Pairs = func(costly bool) []plane.Path {
-		if costly {
-			return []plane.Path{{Addr: remote, Local: backup}}
-		}
-		return nil
-	}
+	r.view.Pairs = backupPairs
 	r.exchange(2 * time.Second)
 	return r
 }
@@ -65,6 +67,42 @@ func TestOneDelayedProbeDoesNotSlowTheReturn(t *testing.T) {
 	r.setFirstLink(way{})
 	if r.exchange(8 * time.Second); r.port != 0 {
 		t.Errorf("the tunnel is still on port %d", r.port)
+	}
+}
+
+// A search draws the peer to the backup, where its counter shows all that the dead link has lost.
+func TestADeadLinkIsNotHeldDownAsNarrow(t *testing.T) {
+	for _, rtt := range []time.Duration{2 * ms, 20 * ms, 60 * ms} {
+		for phase := time.Duration(0); phase < compat.Interval; phase += 10 * ms {
+			r := newRig(rtt)
+			r.view.Pairs = backupPairs
+			// The peer has a stream of short datagrams, and a transfer that an outage stalls.
+			receive := func(d time.Duration, transfer bool) {
+				for range d / (5 * ms) {
+					r.send(1200, false)
+					if r.receive(200); transfer {
+						r.answer(1300, func(plane.Path) { r.view.LongCame, r.view.FullCame = r.view.LongCame+1, r.view.FullCame+1 })
+					}
+					r.run(5 * ms)
+				}
+			}
+			setBothWays := func(w way) {
+				for port := range ports {
+					r.out[port], r.back[port] = w, w
+				}
+			}
+			receive(2*time.Second+phase, true)
+			r.counter++ // one is lost by chance
+			receive(20*ms, true)
+			setBothWays(way{loss: 1})
+			if receive(2*time.Second, false); r.port < ports {
+				t.Fatalf("round trip %v, phase %v: the backup is not taken", rtt, phase)
+			}
+			setBothWays(way{})
+			if receive(10*time.Second, true); r.port != 0 {
+				t.Errorf("round trip %v, phase %v: on port %d, and held down for %v", rtt, phase, r.port, r.watch.HeldDown(r.now))
+			}
+		}
 	}
 }
 

@@ -46,6 +46,8 @@ type gaps struct {
 	deep mono.Time
 	// moved says that the next reading will see the losses of a move, which are no evidence against the new path.
 	moved bool
+	// outage says that it will see those of a silence, which took datagrams of every length.
+	outage bool
 }
 
 // vetting is a run of tests. Loss that takes none of them has spared short datagrams, and not by chance.
@@ -83,6 +85,7 @@ func (w *Monitor) read(v View, now mono.Time) mono.Time {
 			w.current.SuspectLoss(1)
 		}
 		w.readLengths(v, int(data), unfair, now)
+		g.outage = w.tests.silent
 		fade := 1 - path.Gain(span, memory/2)
 		g.came, g.missed = g.came*fade+came, g.missed*fade+missed
 		g.asked, g.unanswered = g.asked*fade+float64(pr.sent-g.tests), g.unanswered*fade+float64(lost-g.lost)
@@ -126,6 +129,9 @@ func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 		if g.back.Reset(); w.narrowBack(now) {
 			w.current.Reset()
 		}
+		return
+	}
+	if g.outage {
 		return
 	}
 	if w.load.outward && now.Sub(g.lastLong) > memory { // one burst of them, or two, is no sign

@@ -122,7 +122,7 @@ func (w *Monitor) retry(v View, now mono.Time) mono.Time {
 // markSilent makes the path in use potentially failed, which begins a search.
 func (w *Monitor) markSilent() {
 	w.current.MarkPotentiallyFailed()
-	w.tests.silent, w.tests.silentAt = true, w.tests.last
+	w.tests.silent, w.tests.silentAt, w.gaps.outage = true, w.tests.last, true
 }
 
 // discountPause keeps a sudden silence out of the round trip, until a later test or a second silence shows that it was a queue.
