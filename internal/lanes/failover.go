@@ -118,7 +118,8 @@ func (f *failover) view(now mono.Time) path.View {
 		Size: f.mtu.size(), Passed: f.mtu.passed, Spoke: f.tunnel.Activity().DataSpoke,
 	}
 	if f.base().RTT.Overflowing() {
-		v.Overloaded, v.Guessed = true, true
+		// The path may only have become longer, and where all lose some, no spare answers a run. So only the first rounds ask for one.
+		v.Overloaded, v.Guessed = true, !f.manager.Failover().Overdue()
 	}
 	if f.delay.swamped(now) {
 		v.Breadth = path.Sparing

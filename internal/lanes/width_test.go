@@ -165,3 +165,21 @@ func TestFailoverToANarrowerLinkIsInTime(t *testing.T) {
 		knownbug.Always(s, "narrower-backup-is-taken-late", symptom)
 	})
 }
+
+func TestANarrowPathIsLeftThoughAllHaveBecomeLongerAndLossy(t *testing.T) {
+	eachSeed(t, 8, sim.Link{Delay: 40 * ms}, func(s scene) {
+		s.start()
+		long := s.w.AddFlow(s.a, s.b, 20*ms, 1248)
+		s.w.AddFlow(s.a, s.b, 20*ms, 100)
+		s.w.Run(2 * second)
+		s.w.Net.SetAll(sim.Link{Delay: 100 * ms})
+		s.w.Run(7 * second)
+		s.w.Net.SetAll(sim.Link{Delay: 100 * ms, Loss: 0.1})
+		s.w.Net.Links[long.Link].MaxSize = 1200
+		s.w.Run(500 * ms)
+		before := long.Received
+		if s.w.Run(2600 * ms); long.Received == before {
+			s.Error("no long packet arrived for 3 s")
+		}
+	})
+}

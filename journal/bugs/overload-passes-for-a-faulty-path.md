@@ -21,3 +21,15 @@ The log has a path that is called dead, several moves for lost long packets, and
 No path was called dead in the last row. What it counts is the hub's call to its lighthouse, whose answers the queue had dropped. A few lanes still leave a path that has been silent for 700 ms.
 
 **Tests.** `TestOverloadedServerIsNeverAFault`, and `TestOverloadedServerIsNoFault`, which now also forbids a narrowed tunnel. Both failed before.
+
+## The second fix kept a path that was narrow
+
+**Found by** a tester, which is a model, before any release: `v-core-longer-trip-keeps-a-narrow-path`.
+
+**How it showed.** All round trips rose from 80 to 200 ms, all paths began to lose 10%, and the one in use turned narrow. No long packet arrived for up to 13 s, against 2 s before.
+
+**Cause.** The least round trip never ages, so a longer route passed for a full queue. A spare then had to answer 36 or 48 probes in a row, which at that loss hardly any does.
+
+**Fix.** The run is asked only in a search's first three rounds. The script then gave 2.0, 2.2 and 3.2 s, so a miss of 3 s is still possible at that loss. The table above was not measured again.
+
+**Test.** `TestANarrowPathIsLeftThoughAllHaveBecomeLongerAndLossy` in `internal/lanes`.
