@@ -31,6 +31,15 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 - With `--ms 20 --older released --faults gentle,pauses,paths,hosts`, its seed 9301 had 308 packets out of order from a Nebula after a restart, in one run of three. Seed 9302 stalled TCP through a Nebula relay for 35 s.
 - In one of about 450 runs of `TestALinkComesAndGoes/to_Nebula/silent` on starved cores, TCP from the Nebula stalled for 5.3 s.
 
+## Open bugs
+
+No test of these has been tried.
+
+- A promoted lighthouse [is still refused](bugs/promoted-lighthouse-is-refused.md) if the lighthouses' grants overflow a datagram, or the host's policy is 0.2.0's.
+- An ephemeral host whose change of groups is lost in a restore must join again.
+- A tester killed a gateway of a weighted route, and TCP stalled for over 8 s.
+- Two Nebulas of 1.9.5 list two relays, and only the one that answered sends. A clean stop of their relay [strands it](bugs/relayed-nebula-is-stranded.md) for 17 to 19 s, in 7 runs of 7. With 1.6.1 it is 22 s or more. With 1.11.1, UDP loses nothing.
+
 ## Found by reading
 
 - Nothing stops two authorities that run on two copies of a SQLite database, or on two PostgreSQL primaries.
