@@ -11,5 +11,6 @@
 **Considered.** A lighthouse could take no rows while its policy is not on disk. But rows can come before the policy that follows from them is signed, and 0.2.0's lighthouses would not do so.
 
 The first fix missed `cert sign` and `rotate-ca` (`v-fleet-cert-sign-demotion-is-forgotten`, by a tester, a model).
+The second let `cert sign` for a next key succeed when run again, as nothing was left to take away (`v-last-second-cert-sign-is-not-confirmed`, likewise). It now waits for any machine that has joined.
 
-**Tests.** `TestARevocationIsNotSafeInALedgerAlone` and `TestADemotionOrANewCAIsNotSafeInALedgerAlone`.
+**Tests.** `TestARevocationIsNotSafeInALedgerAlone`, `TestADemotionByTheNextKeyIsConfirmedWhenItIsRunAgain` and `TestADemotionOrANewCAIsNotSafeInALedgerAlone`.

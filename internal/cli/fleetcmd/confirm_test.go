@@ -250,3 +250,17 @@ func TestADemotionOrANewCAIsNotSafeInALedgerAlone(t *testing.T) {
 	wantError(t, err, "until a lighthouse has stored policy")
 	r.refuses("until a lighthouse has stored policy", "rotate-ca", "--force")
 }
+
+func TestADemotionByTheNextKeyIsConfirmedWhenItIsRunAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, pc := r.lighthouse(), r.add("pc", "--groups", "render,admin").start()
+	eventually(t, func() error { return os.MkdirAll(north.file("state/.fleet.tmp/in-the-way"), 0o700) })
+	network := pc.cert().Networks()[0].String()
+	for range 2 {
+		_, err := laneway(t.Context(), "cert", "sign", "--ca-crt", r.file("ca.crt"), "--ca-key", r.file("ca.key"), "--name", "pc", "--networks", network,
+			"--groups", "render", "--out-crt", pc.file("next.crt"), "--out-key", pc.file("next.key"))
+		wantError(t, err, "until a lighthouse has stored policy")
+		pc.await("demoted", func() bool { return len(pc.cert().Groups()) == 1 })
+	}
+}

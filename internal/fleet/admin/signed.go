@@ -102,7 +102,7 @@ func (a Admin) Assign(ctx context.Context, certs []cert.Certificate) (warnings [
 	if err != nil {
 		return nil, err
 	}
-	var demoted bool
+	var joined bool
 	err = a.record(ctx, [][]cert.Certificate{certs}, func(tx *store.Tx, h *store.Host, certs []cert.Certificate) (err error) {
 		if warnings, err = a.checkAssignable(tx, h, certs); err != nil {
 			return err
@@ -114,12 +114,17 @@ func (a Admin) Assign(ctx context.Context, certs []cert.Certificate) (warnings [
 			return errors.New("this very certificate has been signed before, and is blocked: choose another --duration")
 		}
 		h.Prepared = prepared
-		if demoted, err = a.limitOtherKeys(tx, h); demoted {
+		others, err := otherKeys(tx, h)
+		if joined = slices.ContainsFunc(append(others, h), func(k *store.Host) bool { return k.Membership != nil }); err != nil || !joined {
+			return err
+		}
+		demoted, err := a.limitKeys(tx, others, h.Current.Groups)
+		if demoted {
 			warnings = append(warnings, fmt.Sprintf("the other keys of %s lose the groups that this certificate lacks", describe(h)))
 		}
 		return err
 	})
-	if err == nil && (prepared || demoted) { // or else it has taken nothing away
+	if err == nil && joined { // even if it has taken nothing away, as an earlier run may have failed here
 		_, err = a.confirmAll(ctx)
 	}
 	return warnings, err
@@ -145,21 +150,22 @@ func (a Admin) checkAssignable(tx *store.Tx, h *store.Host, certs []cert.Certifi
 	return a.checkClashes(tx, h.ID, certs[len(certs)-1])
 }
 
-// limitOtherKeys holds the other keys of a machine that has joined to the groups of h, and reports whether one loses any.
-func (a Admin) limitOtherKeys(tx *store.Tx, h *store.Host) (demoted bool, err error) {
+// otherKeys returns those of the machine of h that are not shut out.
+func otherKeys(tx *store.Tx, h *store.Host) ([]*store.Host, error) {
 	keys, err := tx.HostsAt(h.Current.Addrs[0])
-	keys = slices.DeleteFunc(keys, func(k *store.Host) bool { return k.ID == h.ID || k.Machine() != h.Machine() || k.ShutOut() })
-	if !slices.ContainsFunc(append(keys, h), func(k *store.Host) bool { return k.Membership != nil }) {
-		return false, err
-	}
+	return slices.DeleteFunc(keys, func(k *store.Host) bool { return k.ID == h.ID || k.Machine() != h.Machine() || k.ShutOut() }), err
+}
+
+// limitKeys holds keys to some groups, and reports whether one loses any.
+func (a Admin) limitKeys(tx *store.Tx, keys []*store.Host, groups []string) (demoted bool, err error) {
 	for _, k := range keys {
-		k.SetGrant(h.Current.Groups, a.Now())
+		k.SetGrant(groups, a.Now())
 		demoted = demoted || slices.ContainsFunc(k.Current.Groups, k.Denies)
 		if err := tx.PutHost(k); err != nil {
 			return false, err
 		}
 	}
-	return demoted, err
+	return demoted, nil
 }
 
 // checkClashes refuses the name or address of another machine that has joined, and warns of one that has not, which may be gone.
