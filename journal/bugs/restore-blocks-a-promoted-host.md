@@ -13,8 +13,11 @@ With `--trust-database` the grant came back, but the row kept its old certificat
 **Tried.** The first fix waited in every round, and for demotions too. A tester, a model, then kept a lost group after a plain restart with a lighthouse down (`v-fleet-lighthouse-down-lets-a-lost-group-in`).
 Only an ephemeral host's certificate now waits in such a round, and a demotion never does.
 
+That brought the failover back (`v-last-failover-blocks-a-promoted-host`, by a tester, a model): the directory is read before anything shows the database to be old.
+An import now only records such a certificate, and the authority judges it just before it signs a policy. That delays no block, and the ledgers and hosts have had 2 s to speak. [One case stays open](failover-with-no-witness-blocks-a-promoted-host.md).
+
 **Cost.** While a restored database waits for a lighthouse, a group that `nebula-cert` has added for a joined host is not yet blocked.
 
 **Considered.** Signing anew from the policy's grant would also serve a host that has expired meanwhile. But that grant is the union over a machine's keys, and could give more than the operator chose.
 
-**Tests.** `TestAnOldRowDoesNoHarmToAPromotedHost`, `TestAGroupThatNoLedgerHasGrantedIsBlockedAsTheRoundEnds`, `TestAnotherToolsCertificateIsJudgedWhileALighthouseIsAwaited`, `TestAnOldDatabaseBlocksNoHostForAGroup` and `TestTrustDatabaseTakesNoGroupFromARunningHost`.
+**Tests.** `TestAnOldRowDoesNoHarmToAPromotedHost`, `TestAGroupThatNoLedgerHasGrantedIsBlockedAsTheRoundEnds`, `TestAnotherToolsCertificateIsJudgedWhileALighthouseIsAwaited`, `TestAFailoverBlocksNoCertificateThatALedgerExplains`, `TestAWiderCertificateInTheDirectoryIsBlockedWhileALighthouseIsDown`, `TestAnOldDatabaseBlocksNoHostForAGroup` and `TestTrustDatabaseTakesNoGroupFromARunningHost`.

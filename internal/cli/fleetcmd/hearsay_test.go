@@ -7,6 +7,7 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
 )
 
@@ -173,4 +174,54 @@ func TestAChangeOfGroupsThatOnlyAPolicyTellsOfRevokesNoHost(t *testing.T) {
 			t.Errorf("for %s the blocklist is %q", h.cert().Name(), p.Blocklist)
 		}
 	}
+}
+
+// failOverAfterPromotion has "cert sign" give a host a group, and stops south. The database alone then goes back, and reads
+// the certificate in the directory. It returns that once the authority publishes again, with north's word.
+func (r *rig) failOverAfterPromotion(northMissesIt bool) cert.Certificate {
+	north, south := r.twoLighthouses()
+	pc, old := r.add("pc", "--groups", "render"), r.snapshot()
+	if r.awaitEveryLedger(); northMissesIt {
+		north.stop()
+	}
+	if r.must(pc.signAgain("render,admin")...); !northMissesIt {
+		r.awaitEveryLedger()
+		north.stop()
+	}
+	south.stop()
+	promoted := read(r.t, pc.file("new"))
+	r.restore(old).put("pc.crt", promoted)
+	_, _ = r.try("status") // which fails, as no authority runs
+	began := time.Now()
+	r.serve()
+	north.launch()
+	north.await("heard by an authority that publishes", func() bool {
+		return slices.ContainsFunc(query(r, (*store.Tx).Authorities), func(a *store.Authority) bool { return a.Seen.After(began) && a.Published > 0 })
+	})
+	return certIn(r.t, promoted)
+}
+
+func (r *rig) blocks(c cert.Certificate) bool {
+	return slices.Contains(query(r, func(tx *store.Tx) ([]string, error) { return tx.PolicyBlocklist(r.now()) }), pki.Fingerprint(c))
+}
+
+func TestAFailoverBlocksNoCertificateThatALedgerExplains(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	if r.blocks(r.failOverAfterPromotion(false)) {
+		t.Error("the sound certificate is blocked")
+	}
+}
+
+func TestAWiderCertificateInTheDirectoryIsBlockedWhileALighthouseIsDown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, south := r.twoLighthouses()
+	pc, held := r.joinByHand("pc", "--groups", "render")
+	wider := r.signOffRecord(pc, "--name", "pc", "--networks", certIn(t, held.Certificate).Networks()[0].String(), "--groups", "render,admin")
+	south.stop()
+	r.stop()
+	r.put("pc.crt", wider)
+	_, _ = r.serve().try("status") // which fails, as south is awaited
+	north.await("refusing it", func() bool { return !north.admits(certIn(t, wider)) })
 }

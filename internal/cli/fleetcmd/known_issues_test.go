@@ -37,3 +37,13 @@ func TestTrustDatabaseForgetsNoEphemeralHostThatLapsedInTheOutage(t *testing.T) 
 	}
 	knownbug.Always(t, "lost-ledger-forgets-running-spot-hosts", symptom)
 }
+
+func TestAFailoverBlocksNoCertificateThatOnlyAnAbsentLedgerExplains(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	var symptom error
+	if r.blocks(r.failOverAfterPromotion(true)) {
+		symptom = errors.New("the sound certificate is blocked")
+	}
+	knownbug.Always(t, "failover-with-no-witness-blocks-a-promoted-host", symptom)
+}

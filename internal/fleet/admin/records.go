@@ -78,7 +78,7 @@ func (a Admin) importRecords(tx *store.Tx, r Records) error {
 		if err := r.addTo(h, k, trust, a.Now()); err != nil {
 			return err
 		}
-		if err := tx.PutHost(h); err != nil {
+		if err := tx.PutImported(h); err != nil {
 			return err
 		}
 	}

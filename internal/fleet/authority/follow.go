@@ -126,6 +126,9 @@ func (a *authority) decide(tx *store.Tx, b *beat) error {
 	if err := a.dropExpired(tx, b.standing); err != nil || b.standing.stage == waiting {
 		return err
 	}
+	if err := tx.JudgeGroups(a.row.Published); err != nil {
+		return err
+	}
 	last, _ := a.standing.load()
 	if b.standing.edition, err = a.publish(tx, last.edition, store.Addresses(append(others, &b.row))); err != nil {
 		return err

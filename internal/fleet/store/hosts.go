@@ -93,6 +93,12 @@ func (tx *Tx) PutHost(h *Host) error {
 	if err := tx.withhold(h); err != nil {
 		return err
 	}
+	return tx.PutImported(h)
+}
+
+// PutImported is PutHost, but leaves it to JudgeGroups to block a certificate for its groups. A CA's directory
+// keeps what "cert sign" wrote when the database goes back, and is read before any ledger or host can say so.
+func (tx *Tx) PutImported(h *Host) error {
 	var dropAt int64
 	if h.Ephemeral() {
 		dropAt = h.Lapses().Unix()
@@ -136,9 +142,9 @@ func (tx *Tx) withhold(h *Host) error {
 	return nil
 }
 
-// withholdAll is for the end of a round.
-func (tx *Tx) withholdAll() error {
-	all, err := tx.Hosts()
+// JudgeGroups applies withhold to the hosts written after a change. It comes before each policy, and at the end of a round.
+func (tx *Tx) JudgeGroups(after int64) error {
+	all, err := bodies[Host](tx, `SELECT body FROM hosts WHERE seq > $1`, after)
 	for _, h := range all {
 		if err == nil && slices.ContainsFunc(h.Issued, h.awaitsJudgement) {
 			err = tx.PutHost(h)

@@ -66,7 +66,7 @@ func (tx *Tx) EndRound(r Round, now time.Time) error {
 		}
 	}
 	r.Over = true
-	return cmp.Or(tx.putRound(r), tx.forgetAgain(restored, now), tx.SetRestored(false), tx.withholdAll())
+	return cmp.Or(tx.putRound(r), tx.forgetAgain(restored, now), tx.SetRestored(false), tx.JudgeGroups(0))
 }
 
 // EndWaivers takes the Unseen rows of a ledger. A lighthouse that was given up before one of them was
