@@ -35,3 +35,18 @@ Wherever the log was read against TCP that was lost between Laneways, it had a `
 The windows were of two kinds. Some had just begun, on a new leg or in a new process. Others had shrunk to 9 to 20 kB, after a path grew longer or on the overloaded machine, presumably as that delay passed for a queue.
 
 TCP sends those segments again, so this costs speed. It was not changed. A longer queue would hold up the retransmissions, and a mark cannot make room in a full one.
+
+## Forty more, at ad0e1e79
+
+A tester, a model, ran seeds 917301 to 917340 with `--older released`, on a heavily loaded machine. **Only 17 were clean.**
+
+| Promise | Seeds, by their last two digits |
+|---|---|
+| C4 | 04, 05, 14, 24, 26, 29, 31, 34 to 37, 39, 40 |
+| B4 | 01, 11, 19 |
+| B2, which it took for known cases | 03, 21, 25 |
+| C3 | 02 |
+| Several | 06 (B4, C4), 09 (B2, B4, C3), 22 (B2, B4) |
+
+It ran 17 of those 23 again at 3eac1156, where all but 02 failed too. None is traced. In 02, fragments whose first was lost passed an earlier datagram.
+In 29, a thawed sender lost UDP to a Nebula, on both builds. Twice TCP stalled again, for up to 4.7 s, after a relay's failover.

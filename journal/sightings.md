@@ -36,8 +36,9 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 No test of these has been tried.
 
 - A promoted lighthouse [is still refused](bugs/promoted-lighthouse-is-refused.md) if the lighthouses' grants overflow a datagram, or the host's policy is 0.2.0's.
-- An ephemeral host whose change of groups is lost in a restore must join again.
-- A tester killed a gateway of a weighted route, and TCP stalled for over 8 s.
+- An ephemeral host whose [change of groups is lost](bugs/lost-change-of-groups-revokes.md) in a restore must join again.
+- A tester killed a gateway of a weighted route, and TCP stalled for over 8 s, at 3eac1156 too. There is no script.
+- Under 10% loss, after the route had grown longer, [a narrow path was left in 3.2 s](bugs/overload-passes-for-a-faulty-path.md), in one run of three.
 - Two Nebulas of 1.9.5 list two relays, and only the one that answered sends. A clean stop of their relay [strands it](bugs/relayed-nebula-is-stranded.md) for 17 to 19 s, in 7 runs of 7. With 1.6.1 it is 22 s or more. With 1.11.1, UDP loses nothing.
 
 ## Found by reading

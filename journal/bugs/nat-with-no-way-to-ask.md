@@ -64,3 +64,5 @@ On real daemons, with all four ways in dead, the hub reached the host in 0.8 s i
 
 **Tests.** `TestIdleHostBehindANATFindsThatAllItsWaysInAreDead` failed before. `TestIdlePathIntoANATIsLeftWithNoLighthouse` and `TestIdlePathIntoANATIsLeftThoughTheLighthousesIsDeadToo` failed on every seed. `TestIdlePathsIntoANATAreLeftThoughAllAreDead` is an expected failure.
 `TestIdleTunnelSendsOnlyPunches` now holds each of exactly four ports to the count that it allowed the one.
+
+**A cost,** measured by a tester, a model: each dead peer now holds about 50 NAT sessions for minutes. Six took 310 to 435 behind a NAT that keeps ports, where 0.2.0 had 10 to 21 after 30 s.
