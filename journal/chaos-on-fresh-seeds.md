@@ -13,7 +13,7 @@ A model ran seeds 88101 to 88120 once each, with the script's own choice of flee
 | | UDP and TCP lost with a relayed 1.6.1 | Began 1.3 s after its relay renewed, which fits [a known bug](bugs/relays-renewal-loses-with-nebula-1-6.md) |
 | 88109 | TCP lost | `window_queue`, at a round trip of 350 ms: before any fault, and after the relay's upgrade |
 | 88111 | Reordering at a Nebula | Its path swapped datagrams |
-| 88112 | Loss from a relayed Nebula | [New, and open](bugs/new-hop-overtakes-the-old.md) |
+| 88112 | Loss from a relayed Nebula | [New, and since fixed](bugs/new-hop-overtakes-the-old.md) |
 | | 39 datagrams between Laneways, 2.5 s after one renewed | No Laneway logged a drop. One of the two relays was a 1.6.1. Not traced |
 | | 6 TCP segments | `window_queue`, as paths grew 40 ms longer |
 | 88113 | Loss from a relayed Nebula | The same new bug |

@@ -23,6 +23,8 @@ const (
 	closeClass = -1
 	// changeClass is where a Nebula's data waits for its turn among that peer's tunnels.
 	changeClass = -2
+	// hopClass is where its frames wait for those on another of its hops.
+	hopClass = -3
 )
 
 // aside is the datagrams that a receiver has set aside. The replay window has yet to see them.
@@ -60,6 +62,9 @@ func (in *Inbound) putInTurn(r *receiver, batch []datagram, now mono.Time) []dat
 		class := in.plane.replayClass(d)
 		if r.waitsForOthers(d, now) && in.setAside(r, changeClass, d) {
 			r.aside.newest = d.stamp
+			continue
+		}
+		if d.relay != nil && (len(r.aside.byClass[hopClass]) > 0 || d.turnAmongHops() != 0) && in.setAside(r, hopClass, d) {
 			continue
 		}
 		if d.astray && carriesData(d.Header) {
@@ -140,10 +145,16 @@ func (in *Inbound) expireAside(r *receiver, unread order.Unread, now mono.Time) 
 	for class := range r.aside.byClass {
 		in.takeBack(r, class, func(h *held) bool {
 			turn := min(h.stamp, now)
-			if class == changeClass {
+			switch class {
+			case changeClass:
 				turn = max(turn, t.turnAmongTunnels(&h.datagram, now))
+			case hopClass:
+				turn = max(turn, h.turnAmongHops())
 			}
 			due := unread.Extend(turn, now)
+			if class == hopClass { // as nothing announces the frames that it waits for
+				due = min(due, now.Add(gapCheck))
+			}
 			if due > now {
 				next = min(next, due)
 			}

@@ -104,7 +104,7 @@ func (in *Inbound) Commit(now mono.Time) Delivered {
 	for rest := in.opened; len(rest) > 0; {
 		n, astray := 0, false
 		for ; n < len(rest) && rest[n].rx == rest[0].rx; n++ {
-			astray = astray || rest[n].astray
+			astray = astray || rest[n].astray || rest[n].changesHop()
 		}
 		in.commit(rest[0].rx, rest[:n], astray, now)
 		rest = rest[n:]
@@ -184,7 +184,11 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		}
 		if d.from.Relay != nil && carriesData(d.Header) {
 			if ahead && from.Relay != nil && d.from.Relay != from.Relay {
-				r.sequence.ExpectReordering(hopSkew, now.Add(hopSkew))
+				wait := hopSkew
+				if hop := HopOf(d.from); !hop.Laneway() && oneWay(d.from, *from) { // a Nebula relay does not wait for its old hop, which may be on a longer path
+					wait = rerouteDelay
+				}
+				r.sequence.ExpectReordering(wait, now.Add(wait))
 			}
 			from = &d.from
 		} else if d.Type == wire.TypeLaneData {
@@ -216,8 +220,8 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 	if heard {
 		t.last.heard.touch(now)
 		r.used.touch(now)
-		// Messages pass the data that waits for its turn among tunnels, which must not look lost.
-		came := r.accepted + uint32(len(r.aside.byClass[changeClass]))
+		// Messages pass the data that waits for its turn among tunnels or hops, which must not look lost.
+		came := r.accepted + uint32(len(r.aside.byClass[changeClass])+len(r.aside.byClass[hopClass]))
 		r.progress.Store((r.window.Highest()+1)<<32 | uint64(came))
 	}
 	if nebulaData != nil {
@@ -351,26 +355,29 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 		in.plane.deadEnd(d, d.Index, now)
 		return
 	}
-	if (d.relay.overtaken(d) || d.relay.form.overtaken(nebulaForm, now)) && !onward.hop.Laneway() { // which would deliver it out of order
+	if (d.relay.overtaken(d) || d.overtakenOnAnotherHop() || d.relay.form.overtaken(nebulaForm, now)) && !onward.hop.Laneway() { // which would deliver it out of order
 		in.dropLate(d.rx.lane.tunnel, 1, now)
 		return
 	}
 	if (!onward.hop.Laneway() || !d.relay.hop.Laneway()) && !d.relay.inner.passes(d.body, &onward.inner, now) {
 		return
 	}
-	if onward != in.onward {
+	if onward != in.onward || d.relay != in.entry {
 		in.forward(now)
 	}
 	d.rx.lane.tunnel.peer.dropping.end()
-	in.onward, in.frames = onward, append(in.frames, d.body)
+	in.entry, in.onward, in.frames = d.relay, onward, append(in.frames, d.body)
 }
 
 // forward passes on the frames gathered for one relay entry.
 func (in *Inbound) forward(now mono.Time) {
 	if len(in.frames) > 0 {
 		in.forwardOn(in.onward, 0, in.frames, now)
+		if !in.entry.hop.Laneway() { // which changes hop only after a drain
+			in.entry.way.passed(in.entry, in.frames, in.entry.from)
+		}
 	}
-	in.onward, in.frames = nil, in.frames[:0]
+	in.entry, in.onward, in.frames = nil, nil, in.frames[:0]
 }
 
 // forwardOn sends another host's frames through onward, or leaves them with a rate cap.

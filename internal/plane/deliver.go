@@ -29,9 +29,9 @@ type delivery struct {
 	refused   bool
 	delivered Delivered // by this Commit
 
-	onward   *Relay
-	frames   [][]byte // to be forwarded through onward
-	borrowed []*held
+	entry, onward *Relay
+	frames        [][]byte // that came through entry, to be forwarded through onward
+	borrowed      []*held
 }
 
 // Delivered counts what one Commit had for the device.

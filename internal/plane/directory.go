@@ -23,6 +23,7 @@ type peer struct {
 	notices  replies.Notices[*Tunnel]
 	primary  atomic.Pointer[Tunnel] // changed under the directory's lock
 	tunnels  int                    // belongs to the control goroutine
+	ways     ways
 }
 
 // directory says which tunnel carries data to each overlay address, and has their gates.

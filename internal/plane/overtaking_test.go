@@ -1,11 +1,11 @@
 package plane_test
 
 import (
-	"fmt"
+	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
@@ -31,38 +31,132 @@ func TestRelayWaitsForTheFramesThatATestOvertakes(t *testing.T) {
 	flow.expectLost(0)
 }
 
-// A Nebula's frames take a new hop at once. Its counters there say nothing of what the old one still has on its way.
-func TestNebulasFramesOnANewHopWaitForThoseOnTheOld(t *testing.T) {
-	w := newWorld(t)
+// hopChange is a Nebula's stream through a relay, and the two hops that it has to that.
+type hopChange struct {
+	*stream
+	relay    *host
+	tunnel   *pair
+	old, new plane.Path
+	toA      plane.Path
+}
+
+func newHopChange(w *world) hopChange {
 	a, r, b := w.start(1), w.start(2), w.start(3)
 	ar, ra := w.entries(a, r, 9)
 	br, rb := w.entries(b, r, 9)
 	ra.ForwardTo(rb)
-	p := w.handshake(a, b, false, ar.Path(), br.Path()).promote()
-	flow := newStream(a, b)
-	flow.sendPaced(10)
+	c := hopChange{stream: newStream(a, b), relay: r, tunnel: w.handshake(a, b, false, ar.Path(), br.Path()).promote(), old: ar.Path(), toA: br.Path()}
+	c.sendPaced(10)
 	w.flow()
 	w.pass(2 * time.Second)
-	flow.sendPaced(10)
-	slow := w.take()
+	ar, ra = w.entries(a, r, 8)
+	ra.ForwardTo(rb)
+	c.new = ar.Path()
+	return c
+}
 
-	atA, atRelay := w.entries(a, r, 8)
-	atRelay.ForwardTo(rb)
-	p.ab.SetPath(atA.Path())
-	flow.sendPaced(10)
+// sendBy takes the next frames off the wire.
+func (c hopChange) sendBy(hop plane.Path) []datagram {
+	c.tunnel.ab.SetPath(hop)
+	c.sendPaced(10)
+	return c.from.w.take()
+}
+
+// byAnotherPath has datagrams come from another of their sender's ports.
+func (w *world) byAnotherPath(all []datagram) {
+	for _, d := range all {
+		from := plane.Path{Addr: netip.AddrPortFrom(d.from.underlay.Addr(), 5000)}
+		d.to.in.Open(plane.GSOBatch{Data: slices.Clone(d.data)}, from, w.now, w.now)
+		d.to.in.Commit(w.now)
+	}
+}
+
+// A Nebula's frames take a new hop at once. Its counters there say nothing of what the old one still has on its way.
+func TestNebulasFramesOnANewHopWaitForThoseOnTheOld(t *testing.T) {
+	w := newWorld(t)
+	c := newHopChange(w)
+	for _, hops := range [][2]plane.Path{{c.old, c.new}, {c.new, c.old}} { // as it may go back
+		slow := c.sendBy(hops[0])
+		w.arrive(c.sendBy(hops[1])...)
+		w.flow()
+		w.pass(15 * ms)
+		w.flow()
+		w.arrive(slow...)
+		w.flow()
+		w.pass(3 * ms)
+		w.flow()
+		c.expectLost(0)
+	}
+}
+
+func TestNebulasFramesOnANewHopDoNotWaitIfNoneIsMissing(t *testing.T) {
+	w := newWorld(t)
+	c := newHopChange(w)
+	w.arrive(c.sendBy(c.new)...)
+	w.pass(0)
 	w.flow()
-	w.pass(15 * ms)
+	c.expectLost(0)
+}
+
+// The far host may be a Nebula, which would deliver them out of order.
+func TestRelayDropsWhatANebulasOldHopBringsTooLate(t *testing.T) {
+	w := newWorld(t)
+	c := newHopChange(w)
+	slow := c.sendBy(c.old)
+	w.byAnotherPath(c.sendBy(c.new))
+	w.pass(110 * ms)
+	w.flow()
+	w.pass(10 * ms)
+	c.expectLost(10)
+	w.arrive(slow...)
+	w.pass(time.Second)
+	c.relay.expectDrops(drops{plane.DropLate: 10})
+}
+
+// A Nebula that renews replaces both, so not even the counters inside its frames compare.
+func TestNebulasNewTunnelOnANewHopWaitsForTheOldHopsPath(t *testing.T) {
+	w := newWorld(t)
+	c := newHopChange(w)
+	slow := c.sendBy(c.old)
+	c.tunnel = w.handshake(c.from, c.to, false, c.new, c.toA).promote()
+	w.byAnotherPath(c.sendBy(c.new))
+	w.flow()
+	w.pass(50 * ms)
 	w.flow()
 	w.arrive(slow...)
 	w.flow()
-	w.pass(time.Second)
+	w.pass(60 * ms)
 	w.flow()
-	var symptom error
-	if late := b.Stats().Drops[plane.DropLate]; late > 0 {
-		symptom = fmt.Errorf("%d packets were dropped as late", late)
+	w.pass(10 * ms)
+	c.expectLost(0)
+}
+
+// The same at an end of the pair, when the Nebula is the relay.
+func TestNebulaRelaysFramesOnANewHopWaitForThoseOnTheOld(t *testing.T) {
+	for _, laneway := range []bool{false, true} {
+		w := newWorld(t)
+		a, r, b := w.start(1), w.start(2), w.start(3)
+		ar, ra := w.entries(a, r, 9)
+		br, rb := w.entries(b, r, 9)
+		ra.ForwardTo(rb)
+		p := w.handshake(a, b, laneway, ar.Path(), br.Path())
+		w.flow()
+		p.promote()
+		flow := newStream(a, b)
+		flow.sendPaced(10)
+		w.flow()
+		_, rb = w.entries(b, r, 8)
+		flow.sendPaced(10)
+		w.arrive(w.take()...)
+		slow := w.take()
+		ra.ForwardTo(rb)
+		flow.sendPaced(10)
+		w.flow()
+		w.pass(40 * ms)
+		w.arrive(slow...)
+		w.pass(time.Second)
+		flow.expectLost(0)
 	}
-	flow.expectLost(int(b.Stats().Drops[plane.DropLate]))
-	knownbug.Always(t, "new-hop-overtakes-the-old", symptom)
 }
 
 // Nebula goes direct as soon as it hears us that way, with or without a test to answer.

@@ -31,6 +31,7 @@ type Relay struct {
 	from   Path
 	form   lastForm
 	inner  innerTunnel
+	way    *way
 	// commits orders the threads that have opened its frames. ticketed says that the one with that lock has its place.
 	commits  turn.Tickets
 	ticketed bool
@@ -43,7 +44,9 @@ type Relay struct {
 func (p *Plane) AddRelay(hop *Tunnel, target netip.Addr, local wire.Index) (*Relay, error) {
 	r := &Relay{hop: hop, target: target}
 	r.name = underlay.Relay{Index: local, Entry: r}
+	hop.peer.ways.join(r)
 	if err := p.relays.put(local, r); err != nil {
+		hop.peer.ways.leave(r)
 		return nil, err
 	}
 	hop.relays = append(hop.relays, r)
@@ -56,7 +59,10 @@ func (p *Plane) RemoveRelay(r *Relay) {
 	r.SetRemote(0)
 	r.ForwardTo(nil)
 	r.discardHeld()
-	r.hop.relays = slices.DeleteFunc(r.hop.relays, func(o *Relay) bool { return o == r })
+	if i := slices.Index(r.hop.relays, r); i >= 0 {
+		r.hop.relays = slices.Delete(r.hop.relays, i, i+1)
+		r.hop.peer.ways.leave(r)
+	}
 }
 
 // RelayIndexFree reports whether a relay entry may take i.
