@@ -32,21 +32,25 @@ func TestStoppingRelayEndsOnlyATunnelThatItsNebulaWouldKeepInVain(t *testing.T) 
 	}
 	for name, c := range map[string]struct {
 		before                 func(scene, pair)
-		lanewayAnswers         bool
+		lanewayAnswers, old    bool
 		callerTold, calleeTold bool
 	}{
-		"idle":                  {before: idle, callerTold: true, calleeTold: true},
-		"after its upgrade":     {before: func(s scene, p pair) { s.upgrade(p.hub) }, callerTold: true, calleeTold: true},
-		"after its renewal":     {before: func(s scene, p pair) { s.renew(p.hub, p.caller) }, callerTold: true, calleeTold: true},
-		"busy":                  {before: busy, callerTold: true},
-		"a stream to a caller":  {before: toCaller},
-		"just after one":        {before: ended(0)},
-		"long after one":        {before: ended(time.Minute), callerTold: true, calleeTold: true},
-		"idle, with a Laneway":  {before: idle, lanewayAnswers: true, callerTold: true},
-		"a Laneway calls again": {before: busy, lanewayAnswers: true},
+		"idle":                   {before: idle, callerTold: true, calleeTold: true},
+		"after its upgrade":      {before: func(s scene, p pair) { s.upgrade(p.hub) }, callerTold: true, calleeTold: true},
+		"after its renewal":      {before: func(s scene, p pair) { s.renew(p.hub, p.caller) }, callerTold: true, calleeTold: true},
+		"busy":                   {before: busy, callerTold: true},
+		"a stream to a caller":   {before: toCaller},
+		"one from an old Nebula": {before: toCaller, old: true, callerTold: true, calleeTold: true},
+		"just after one":         {before: ended(0)},
+		"long after one":         {before: ended(time.Minute), callerTold: true, calleeTold: true},
+		"idle, with a Laneway":   {before: idle, lanewayAnswers: true, callerTold: true},
+		"a Laneway calls again":  {before: busy, lanewayAnswers: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, func(s scene) {
+				if c.old {
+					s.Versions = []cert.Version{cert.Version1}
+				}
 				callee, caller, hub := s.relayToNebula()
 				callee.Nebula = !c.lanewayAnswers
 				s.apart(hub, nil)

@@ -85,7 +85,7 @@ Six cases were left, each with a wait of 10 to 20 s. The `vrelays4` and `wrelays
 **A failed attempt: b5136596.** The relay named the inner tunnel to both ends as an entry ended, if both directions had taken it. That was meant to show that the pair had no other relay, and it does not.
 A tester, a model, stopped one of two relays under a pair of 1.11.1, of which only the sender listed relays. They were silent for the remaining 22 s, in 2 runs of 2, and had lost nothing before. The commit was taken out.
 
-**What it had missed,** by the source of each release from 1.6.1 to 1.11.1. The end that answers keeps every relay that a copy of message 1 came by, and takes the next when one goes. It may be unable to call.
+**What it had missed.** In 1.11, the end that answers keeps every relay that a copy of message 1 came by, and takes the next when one goes. It may be unable to call.
 The end that called keeps only the relay of the first answer, and can call again.
 
 **Fix** (`mesh/relay/stranded.go`). A forwarding entry notes its frames' inner index, and whether that first came after its host's message 1. Only such a caller's tunnel is ended.
@@ -96,6 +96,7 @@ The end that called keeps only the relay of the first answer, and can call again
 | Busy, and both are Nebulas | The caller. If both called, Nebula would send its queue behind later packets |
 | Busy, and a Laneway answered | Nobody, as the Laneway calls |
 | Data has gone only to the caller for 1.2 s, within the last 20 s, or the other end sends by another relay and the caller is quiet | Nobody. The caller would not call again |
+| The same stream, through this relay from a Nebula of 1.9 or older | Both |
 
 At first such a stream protected its tunnel for only 5 s. That tester's script then showed a stream that was cut off from its relay, and so looked idle there. When the relay stopped, it no longer resumed by the other.
 
@@ -110,7 +111,23 @@ If a caller falls silent within 1.2 s before its relay stops, a stream to it by 
 **More tests.** `TestStreamToANebulaThatListsNoRelayOutlivesOneOfTwo`, in `e2e`, guards the case that undid the first attempt.
 `TestStoppingRelayEndsOnlyATunnelThatItsNebulaWouldKeepInVain` and `TestCrashedHostCallsItsRelayedNebula` are in `internal/sim`.
 
+## When only an old Nebula that answered is sending
+
+**Found by** a tester, a model. Two Nebulas of 1.9.5 listed two relays, and a clean stop of theirs ended a stream to the caller for 17 to 19 s, in 7 runs of 7. With 1.6.1 it was 22 s or more.
+
+**Cause.** Nobody was told, so that the stream could go on by the other relay. The source had been misread. Up to 1.10.3, a later copy of message 1 adds its relay to the tunnel that is being discarded as a duplicate, and not to the one that is kept.
+
+**Fix.** Such a Nebula has no other way, so ending its tunnel costs nothing. Both ends are told, and the stream loses a datagram or none.
+
+**Tests.** `TestOldNebulaThatAnsweredCallsByTheOtherRelayWhenItsOwnStops`, in `e2e`, failed before with 1.6.1 and 1.9.5. The simulated test above has a case for it.
+
 ## What is left
+
+1.10 keeps one relay too, but its handshake is that of 1.11, whose stream must be left alone. `TestNebula110ThatAnsweredResumesWhenItsRelayStops` is the expected failure.
+
+If the caller only replies, the pair looks busy both ways, and the one that is told has nothing to send. A download from the end that answered then stalled for over 33 s, with each of 1.6.1, 1.9.5 and 1.11.1.
+`TestNebulaWhoseCallerOnlyRepliesResumesWhenItsRelayStops` is the expected failure. Telling both would reorder, and telling only the other would strand a caller that lists no relay.
+The relay could stop forwarding, and watch for 0.3 s which end goes on sending. That would lengthen each stop, and was not built.
 
 A relay that *crashes* loses those indexes. A Nebula that makes its new hop before it next sends to its peer still waits: `TestIdleNebulaResumesAfterItsRelayCrashes` is the expected failure.
 The relay would have to keep each pair on disk. That was not built.

@@ -54,6 +54,8 @@ type Quirks struct {
 	DropsTunnelOnRehandshake bool
 	// PrefersOwnCall: if its address is the higher, it ignores a call while its own is unanswered. That is 1.6.
 	PrefersOwnCall bool
+	// KeepsOneRelay: for a tunnel that it has answered, it keeps only the relay of the first copy of message 1. So does 1.10.
+	KeepsOneRelay bool
 	// RelayPanicsOnMigration: as a relay, it panics at its check of a replaced tunnel, if one of that tunnel's entries
 	// has been requested on the new one and the target has yet to answer. That is 1.9.
 	RelayPanicsOnMigration bool
@@ -83,7 +85,7 @@ func (t *Tunnel) Quirks() Quirks {
 		RequestsEntryOnce: true, UsesUnansweredEntry: true, KeepsTunnelWithNoRelay: true, FramesFollowPrimary: true,
 		SplitsOnCrossedCalls: wary, RelayPausesOnRequest: true, RelayUsesFirstAddress: true,
 
-		DropsTunnelOnRehandshake: old, PrefersOwnCall: old, RelayPanicsOnMigration: old, RelayIgnoresFirstRequest: old && wary,
+		DropsTunnelOnRehandshake: old, PrefersOwnCall: old, KeepsOneRelay: old, RelayPanicsOnMigration: old, RelayIgnoresFirstRequest: old && wary,
 		RelayDropsCrossedEntries: old && wary, AcceptsLowCounters: old,
 	}
 }

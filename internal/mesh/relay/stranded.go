@@ -11,7 +11,7 @@ import (
 
 // A Nebula that loses its entry keeps the tunnel that went through it, and sends nothing that could be answered. So its relay
 // ends that tunnel, by naming it in recv_errors. That is safe only for the end that called: it has no other relay for the
-// tunnel, and it can call again. The end that answered has every relay that the call came by, and may be unable to call.
+// tunnel, and it can call again. The end that answered may have every relay that the call came by, and be unable to call.
 
 // oneWayAfter is how long data must have gone only to the caller, for that to count as a mere receiver. It would
 // not call again, and the stream may go on by another relay. This is longer than the gap between two pings.
@@ -30,12 +30,16 @@ func (r *Manager) stranded(e *Entry, now mono.Time) []*Entry {
 		return nil
 	}
 	sent, received := caller.relay.Inner().Data, callee.relay.Inner().Data
-	if callee.relay.Inner().Index == 0 { // it sends by another relay
+	elsewhere := callee.relay.Inner().Index == 0 // it sends by another relay
+	if elsewhere {
 		received = now
 	}
 	quiet, byNebula := now.Sub(max(sent, received)), callee.tunnel.Quirks().KeepsTunnelWithNoRelay
+	oneWay := byNebula && received.Sub(sent) > oneWayAfter && quiet < r.Patience(e.tunnel) // the stream may only have ceased to reach this relay
 	switch {
-	case byNebula && received.Sub(sent) > oneWayAfter && quiet < r.Patience(e.tunnel): // the stream may only have ceased to reach this relay
+	case oneWay && !elsewhere && callee.tunnel.Quirks().KeepsOneRelay && r.mayTell(callee): // so the stream ends here in any case
+		return []*Entry{caller, callee}
+	case oneWay:
 		return nil
 	case quiet >= idleTime && r.mayTell(callee):
 		return []*Entry{caller, callee}
