@@ -1,11 +1,11 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +14,7 @@ import (
 	"laneway/internal/fleet/admin"
 	"laneway/internal/knownbug"
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 )
 
 func TestAHostWhoseCertificateIsBlockedFindsAnAuthorityThatHasMoved(t *testing.T) {
@@ -56,12 +57,49 @@ func TestAFleetReturnsThoughALighthouseMissedAnothersArrival(t *testing.T) {
 	check(t, os.RemoveAll(south.file("state"))) // so it has only the policy that it joined under
 
 	south.start()
-	west.start()
-	shut := errors.New("west is not confirmed")
-	for end := time.Now().Add(patience); shut != nil && time.Now().Before(end); time.Sleep(time.Second) {
-		if west.status().Host.Fleet.Freshness == api.Confirmed {
-			shut = nil
+	knownbug.Always(t, "lighthouses-refuse-each-other", west.start().confirmedInTime())
+}
+
+// missPromotion has a host miss the second of two quick changes to its lighthouse's groups, and start with no authority.
+func missPromotion(t *testing.T, lighthouseBinary string) *member {
+	f := newFleetOf(t, lighthouseBinary, lab.Options{})
+	f.authority.Kill()
+	f.binary = software(t, ours).Binary
+	f.serve()
+	pc := f.add("pc")
+	regroup := func(groups ...string) {
+		f.run("groups", "north", strings.Join(groups, ","))
+		serial := f.status().Serial
+		f.awaitRow(f.lighthouse, patience, func(h admin.HostStatus) bool {
+			return h.Serial == serial && slices.Equal(f.lighthouse.status().Host.Certificate.Groups, groups)
+		})
+	}
+	regroup("infra")
+	serial := f.status().Serial
+	f.awaitRow(pc, patience, func(h admin.HostStatus) bool { return h.Serial == serial })
+	pc.daemon.Kill()
+	regroup("dns", "infra")
+	f.authority.Kill()
+	return pc.start()
+}
+
+func (m *member) confirmedInTime() error {
+	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(time.Second) {
+		if m.status().Host.Fleet.Freshness == api.Confirmed {
+			return nil
 		}
 	}
-	knownbug.Always(t, "lighthouses-refuse-each-other", shut)
+	return fmt.Errorf("%s is not confirmed", m.Name)
+}
+
+func TestAHostThatMissedItsLighthousesPromotionStarts(t *testing.T) {
+	t.Parallel()
+	missPromotion(t, software(t, ours).Binary).awaitFreshness(api.Confirmed)
+}
+
+func TestAHostThatMissedThePromotionOfAnOldLighthouseStarts(t *testing.T) {
+	t.Parallel()
+	released, err := binaries.Released(firstWithFleets)
+	check(t, err)
+	knownbug.Always(t, "promoted-lighthouse-is-refused", missPromotion(t, released).confirmedInTime())
 }

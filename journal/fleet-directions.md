@@ -18,11 +18,11 @@ They were weighed by reasoning, and the last was built.
 | A new type of datagram | A host cannot tell which lighthouse is a Nebula, and 0.2.0 would count each as a bad header. Listing the joined ones would take a new policy at each join |
 | **A signed extract, behind the header of a recv_error for index 0** | It is in clear, as a handshake's certificate is |
 
-The query is the sender's own extract. That proves that it has had a policy, so a lighthouse stays silent to strangers. It is padded, so no answer is longer.
+The query is the sender's own extract. With none, as under a policy of 0.2.0, it is the policy's signed header. That proves that it has had a policy, so a lighthouse stays silent to strangers. It is padded, so no answer is longer.
 A lighthouse with the same extract does not answer, and checks no signature. So an outage of the authority costs it nothing, and hosts that have a tunnel to a lighthouse do not even ask.
 
 ## Cost and limits
 
 - Directions open no gate. At first they named the lighthouses, and a shut gate admitted those, which [let a revoked one in](bugs/revoked-lighthouse-opens-a-shut-one.md). So the second bug is still open.
-- They have the lighthouses' grants, for [a host that missed a promotion](bugs/promoted-lighthouse-is-refused.md). Those only restore groups to a lighthouse that the host's own policy names.
-- A host is still stranded if every lighthouse that it knows has moved too, or if its policy is 0.2.0's. Set `fleet.authorities` there.
+- Each lighthouse's have its own grant, for [a host that missed a promotion](bugs/promoted-lighthouse-is-refused.md). Those only restore groups to a lighthouse that the host's own policy names.
+- A host is still stranded if every lighthouse that it knows has moved too, or runs 0.2.0. Set `fleet.authorities` there.

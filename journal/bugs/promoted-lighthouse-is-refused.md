@@ -12,6 +12,12 @@
 
 **Not chosen.** Backdating less after a grant would cut a host off from peers with slow clocks, and would not help `cert sign`.
 
-**Cost.** The host waits about 5 s for the answer. Lighthouses' groups travel in clear, as they do in a handshake. If the grants do not fit a datagram (about ten lighthouses with set groups), or the host's policy is 0.2.0's, it waits for the authority or another lighthouse.
+**Two gaps in that fix,** found by reading. One set of directions had every lighthouse's grant, and left all out from about ten on. And a host under a policy of 0.2.0 had no directions to show, so it did not ask.
+Each lighthouse now has directions with its own grant alone, and a digest stands in for groups that would not fit. A host with none shows its policy's signed header.
 
-**Test.** `TestAHostThatMissedALighthousesPromotionStillAdmitsIt`.
+**Cost.** The host waits about 5 s for the answer. Lighthouses' groups travel in clear, as they do in a handshake. A policy has about 400 bytes more for each lighthouse whose groups were set.
+
+**Still open.** A lighthouse on 0.2.0 gives no directions, and its handshake has only the certificate. The host waits for the authority or another lighthouse.
+
+**Tests.** `TestAHostThatMissedALighthousesPromotionStillAdmitsIt`, `TestALighthousesDirectionsHaveItsGrantWhateverTheSize` and `TestAHostAsksEachLighthouseForItsOwnGrantUnderAnyPolicy`.
+In `e2e`, `TestAHostThatMissedItsLighthousesPromotionStarts`, and `TestAHostThatMissedThePromotionOfAnOldLighthouseStarts` as an expected failure.

@@ -54,7 +54,7 @@ func TestAHostThatMissedALighthousesPromotionStillAdmitsIt(t *testing.T) {
 	web.stop()
 	r.run("groups", "north", "infra,dns")
 	north.await("promoted", func() bool { return len(north.cert().Groups()) == 2 })
-	go direct(socket, r.policy().Directions)
+	go direct(socket, r.policy().DirectionsAt(addrOf(north.cert())))
 	r.stop()
 	web.launch()
 	web.await("admitting the lighthouse", func() bool { return web.admits(north.cert()) })

@@ -77,8 +77,8 @@ type Agent struct {
 	// stray is the last policy from a peer that has not come into force, as one from another copy of the authority's database does not.
 	stray atomic.Pointer[policy.Signed]
 
-	// inForce is the policy for Direct, which may outlast the daemon's membership.
-	inForce   atomic.Pointer[policy.Signed]
+	// signpost is for Direct, which may outlast the daemon's membership.
+	signpost  atomic.Pointer[signpost]
 	directing *rate.Limiter
 	// directed has the authorities that the lighthouses have told of since one last answered.
 	directed atomic.Pointer[[]config.HostPort]

@@ -12,6 +12,7 @@ import (
 	"laneway/internal/config"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
+	"laneway/internal/pki"
 )
 
 const (
@@ -21,16 +22,29 @@ const (
 	directionsRate = 200
 )
 
-// Direct takes the directions of a host that has no tunnel to this one, and does not block. It returns this host's, if those differ.
-func (a *Agent) Direct(theirs []byte) []byte {
-	p := a.inForce.Load()
-	if p == nil || !p.Key.Named(theirs) || bytes.Equal(theirs, p.Directions) || !a.directing.Allow() {
+// signpost is what a host tells those that ask for directions.
+type signpost struct {
+	key        policy.Key
+	directions []byte
+}
+
+func newSignpost(p *policy.Signed, id *pki.Identity) *signpost {
+	var own netip.Addr
+	for _, l := range p.Rules.Lighthouses {
+		if id.IsOwn(l.Addr) {
+			own = l.Addr
+		}
+	}
+	return &signpost{p.Key, p.DirectionsAt(own)}
+}
+
+// Direct takes the query of a host that has no tunnel to this one, and does not block. It returns this host's directions, if those are news.
+func (a *Agent) Direct(query []byte) []byte {
+	s := a.signpost.Load()
+	if s == nil || s.directions == nil || !s.key.Named(query) || bytes.Equal(query, s.directions) || !a.directing.Allow() || !s.key.Accepts(query) {
 		return nil
 	}
-	if _, err := policy.OpenDirections(theirs, p.Key); err != nil {
-		return nil
-	}
-	return p.Directions
+	return s.directions
 }
 
 // seekDirections asks for them, until ctx ends, whenever neither the authority nor gossip can bring a policy.
@@ -72,14 +86,17 @@ func isUnreachable(err error) bool {
 
 // ask returns the directions of the lighthouses, but for some, without the authorities that the host knows of.
 func (s *State) ask(ctx context.Context, cfg *config.Config, except func(netip.Addr) bool) policy.Directions {
-	var remotes []config.HostPort
+	var queries []protocol.Query
 	for _, l := range s.Policy.Rules.Lighthouses {
-		if !except(l.Addr) && s.Policy.Directions != nil {
-			remotes = append(remotes, l.Remotes...)
+		if except(l.Addr) {
+			continue
+		}
+		for _, at := range l.Remotes {
+			queries = append(queries, protocol.Query{At: at, Shown: s.Policy.Query(l.Addr)})
 		}
 	}
 	var unknown []config.HostPort
-	found := s.dialer(cfg, nil).Ask(ctx, remotes, s.Policy.Directions)
+	found := s.dialer(cfg, nil).Ask(ctx, queries)
 	for _, address := range found.Authorities {
 		if !slices.Contains(unknown, address) && !slices.Contains(s.authorities(cfg), address) {
 			unknown = append(unknown, address)

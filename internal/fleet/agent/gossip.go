@@ -100,7 +100,7 @@ func (a *Agent) updateNode(node *gossip.Node) {
 	if p := state.newerRefused(); p != nil {
 		node.Refuse(p.Serial)
 	}
-	a.inForce.Store(state.Policy)
+	a.signpost.Store(newSignpost(state.Policy, id))
 	a.Gate.follow(node, role.Lighthouses)
 
 	a.mu.Lock()

@@ -1,6 +1,9 @@
 package policy
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -14,6 +17,8 @@ type Grant struct {
 	Groups []string `json:"groups,omitempty"`
 	At     int64    `json:"at"` // the Unix time of the latest change
 	Nanos  int64    `json:"nanos,omitempty"`
+	// Digest takes the place of Groups in directions that have no room for those. It fits a certificate with just the same.
+	Digest []byte `json:"digest,omitempty"`
 }
 
 // Time returns At and Nanos.
@@ -43,7 +48,15 @@ func (all Grants) Merge(more Grants) {
 	}
 }
 
+func digestOfGroups(groups []string) []byte {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%+q", slices.Compact(slices.Sorted(slices.Values(groups)))))
+	return sum[:]
+}
+
 func (g *Grant) lacksGroupOf(c cert.Certificate) bool {
+	if g.Digest != nil {
+		return !bytes.Equal(g.Digest, digestOfGroups(c.Groups()))
+	}
 	return slices.ContainsFunc(c.Groups(), func(group string) bool { return !slices.Contains(g.Groups, group) })
 }
 

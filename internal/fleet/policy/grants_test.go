@@ -44,18 +44,38 @@ func TestADemotionCoversALighthousesCertificateUntilALaterGrant(t *testing.T) {
 	}
 }
 
-func TestDirectionsHaveTheLighthousesGrantsIfThoseFit(t *testing.T) {
+func TestALighthousesDirectionsHaveItsGrantWhateverTheSize(t *testing.T) {
 	fleet, addr := policytest.New(), netip.MustParseAddr("10.0.0.2")
-	for groups, want := range map[int]int{1: 1, 500: 0} {
-		p, g := fleet.Policy(1, 0), policy.Grant{Name: "north"}
-		for i := range groups {
-			g.Groups = append(g.Groups, fmt.Sprint("group", i))
+	for lighthouses, count := range map[int]int{1: 2, 40: 2, 2: 500} {
+		var groups []string
+		for i := range count {
+			groups = append(groups, fmt.Sprint("group", i))
 		}
-		p.Authorities = []config.HostPort{{Host: "192.0.2.1", Port: 4243}}
-		p.Grants, p.Rules.Lighthouses = policy.Grants{addr: {g}, addr.Next(): {g}}, []policy.Lighthouse{{Addr: addr}}
+		sign := func(groups []string) cert.Certificate {
+			c, err := fleet.CA.Sign(cert.TBSCertificate{
+				Version: cert.Version2, Name: "north", Groups: groups, Networks: []netip.Prefix{netip.PrefixFrom(addr, 16)}, PublicKey: make([]byte, 32),
+			}, time.Now(), 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return c
+		}
+		promoted, wider := sign(groups), sign(append(groups, "admin"))
+		old, p, at := fleet.Policy(1, 0), fleet.Policy(2, 0), wider.NotBefore().Unix()
+		old.Lineage, old.Grants = []string{promoted.Issuer()}, policy.Grants{addr: {{Name: "north", At: at}}}
+		p.Authorities, p.Grants = []config.HostPort{{Host: "192.0.2.1", Port: 4243}}, policy.Grants{}
+		for next := addr; len(p.Grants) < lighthouses; next = next.Next() {
+			p.Grants[next] = []policy.Grant{{Name: "north", Groups: groups, At: at + 1}}
+			p.Rules.Lighthouses = append(p.Rules.Lighthouses, policy.Lighthouse{Addr: next})
+		}
+		p.Grants[addr.Prev()] = p.Grants[addr] // of a host that is no lighthouse
 		p.SignDirections(fleet.Key)
-		if d, err := policy.OpenDirections(p.Directions, p.Key); err != nil || len(d.Authorities) != 1 || len(d.Grants) != want {
-			t.Errorf("with %d groups they are %+v, %v", groups, d, err)
+		d, err := policy.OpenDirections(p.DirectionsAt(addr), p.Key)
+		if err != nil || len(d.Authorities) != 1 || len(d.Grants) != 1 {
+			t.Fatalf("for %d lighthouses with %d groups they are %+v, %v", lighthouses, count, d, err)
+		}
+		if !old.Expels(promoted) || old.ExpelsDespite(promoted, d.Grants) || !old.ExpelsDespite(wider, d.Grants) || len(p.Grants[addr][0].Groups) != count {
+			t.Errorf("for %d lighthouses with %d groups, %+v is not their grant", lighthouses, count, d.Grants)
 		}
 	}
 }

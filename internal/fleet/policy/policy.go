@@ -36,6 +36,8 @@ type Policy struct {
 	Grants Grants               `json:"grants,omitempty"`
 	// Directions is what OpenDirections reads. A policy from 0.2.0 has none.
 	Directions []byte `json:"directions,omitempty"`
+	// LighthouseDirections take their place at each lighthouse that has a grant.
+	LighthouseDirections map[netip.Addr][]byte `json:"lighthouse_directions,omitempty"`
 }
 
 // Drops says, by fingerprint, when the fleet stopped trusting each of some CAs of somebody else's.

@@ -14,13 +14,19 @@ import (
 // directionsTime is how long a lighthouse has to answer. One that has the same directions does not.
 const directionsTime = time.Second
 
-// Ask shows a host's directions at the real addresses of lighthouses, and returns the sum of any others that they have.
-func (d *Dialer) Ask(ctx context.Context, lighthouses []config.HostPort, own []byte) policy.Directions {
-	found := make([]policy.Directions, len(lighthouses))
+// Query is what a host shows at one real address of a lighthouse.
+type Query struct {
+	At    config.HostPort
+	Shown []byte // see policy.Signed.Query
+}
+
+// Ask returns the sum of the directions that lighthouses have, if those differ from what they are shown.
+func (d *Dialer) Ask(ctx context.Context, queries []Query) policy.Directions {
+	found := make([]policy.Directions, len(queries))
 	var all sync.WaitGroup
-	for i, at := range lighthouses {
+	for i, q := range queries {
 		all.Go(func() {
-			if theirs, err := policy.OpenDirections(d.askOne(ctx, at, own), d.Key); err == nil {
+			if theirs, err := policy.OpenDirections(d.askOne(ctx, q.At, q.Shown), d.Key); err == nil {
 				found[i] = *theirs
 			}
 		})
