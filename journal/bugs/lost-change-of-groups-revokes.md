@@ -11,6 +11,14 @@ A grant now has its time to the nanosecond, as two in one second could not be or
 
 The first fix judged the directory's blocklist so too. Beside a damaged file, that renewed a listed host (`v-fleet-blocklisted-host-is-renewed`, by a tester, a model). `TestAnEntryBesideADamagedFilePassesForNoChangeOfGroups` holds that.
 
-**Limit.** A policy has no grants of ephemeral hosts, so one that has not got its new certificate must join again. A host that has only its old one gains no group until the command is run again.
+**Ephemeral hosts** had no grants in a policy, so one that had not got its new certificate had to join again. Theirs are now there by key.
+By name and address, as the others are, an old policy would have given the grant to the next host at that address.
 
-**Test.** `TestAChangeOfGroupsThatOnlyAPolicyTellsOfRevokesNoHost`. `TestALighthouseThatHasLostAGroupSinceTheBackupIsWaitedFor` used to wait for the lighthouse to be called revoked, and now waits for the entry.
+**A hole in the first fix,** found by a developer, a model, while doing that. A policy is handed back before the ledgers. Its grants waited for a row that only a ledger had, but its revoked keys did not.
+A host that was demoted, and then revoked by the directory's blocklist, passed for one that was only demoted, and would have been renewed. The keys now wait too.
+And a ledger's own blocklist was judged before those grants were applied, which shut a sound host out.
+
+**Limit.** A host that has only its old certificate gains no group until the command is run again.
+
+**Tests.** `TestAChangeOfGroupsThatOnlyAPolicyTellsOfRevokesNoHost`, `TestAnEphemeralHostOutlastsAChangeOfGroupsThatOnlyAPolicyTellsOf` and `TestPoliciesTellADemotionFromARevocationWheneverTheRowComes`.
+`TestALighthouseThatHasLostAGroupSinceTheBackupIsWaitedFor` used to wait for the lighthouse to be called revoked, and now waits for the entry.

@@ -176,6 +176,25 @@ func TestAChangeOfGroupsThatOnlyAPolicyTellsOfRevokesNoHost(t *testing.T) {
 	}
 }
 
+func TestAnEphemeralHostOutlastsAChangeOfGroupsThatOnlyAPolicyTellsOf(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, server := r.lighthouse(), r.add("server").start()
+	spot := r.add("spot", "--ephemeral", "--groups", "render,admin")
+	backup, blocked := r.backUp(), spot.cert()
+	r.run("groups", "spot", "render")
+	server.await("refusing the first certificate", func() bool { return !server.admits(blocked) })
+	r.restoreWithoutLedger(backup, north)
+	r.awaitSigning()
+	spot.launch()
+	spot.await("back", func() bool {
+		return slices.Equal(spot.cert().Groups(), []string{"render"}) && server.admits(spot.cert())
+	})
+	if !r.policy().Blocks(blocked) {
+		t.Error("its first certificate is not blocked")
+	}
+}
+
 // failOverAfterPromotion has "cert sign" give a host a group, and stops south. The database alone then goes back, and reads
 // the certificate in the directory. It returns that once the authority publishes again, with north's word.
 func (r *rig) failOverAfterPromotion(northMissesIt bool) cert.Certificate {

@@ -93,7 +93,7 @@ func compose(tx *store.Tx, trust *store.Trust, authorities []config.HostPort, no
 	if p.Expelled, p.Successors, err = tx.Expulsions(trust); err != nil {
 		return p, err
 	}
-	if p.Grants, err = tx.Grants(); err != nil {
+	if p.Grants, p.EphemeralGrants, err = tx.Grants(); err != nil {
 		return p, err
 	}
 	p.Blocklist, err = tx.PolicyBlocklist(now)

@@ -232,7 +232,7 @@ func (a *authority) mergeRows(tx *store.Tx, from caller, rows []store.Row) error
 		return err
 	}
 	a.Log.Warn("A host has handed back changes that the database lacked", "from", from.addr)
-	if err := cmp.Or(tx.SettleHearsay(), tx.Block(nil)); err != nil { // the rows may explain what only a policy had said
+	if err := tx.Block(nil); err != nil { // the rows may explain what only a policy had said
 		return err
 	}
 	return tx.SetRestored(true)

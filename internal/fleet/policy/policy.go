@@ -34,6 +34,9 @@ type Policy struct {
 	// Added says when each CA of somebody else's came to be trusted, if that was after the fleet began.
 	Added  map[string]time.Time `json:"added,omitempty"`
 	Grants Grants               `json:"grants,omitempty"`
+	// EphemeralGrants are by key, in hex, since such a host's name and address go to others. Only an authority reads them, to tell a
+	// change of groups that it has lost from a revocation. Hosts need none, as all such a host's certificates are on record.
+	EphemeralGrants map[string]Grant `json:"ephemeral_grants,omitempty"`
 	// Directions is what OpenDirections reads. A policy from 0.2.0 has none.
 	Directions []byte `json:"directions,omitempty"`
 	// LighthouseDirections take their place at each lighthouse that has a grant.

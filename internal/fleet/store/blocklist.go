@@ -64,6 +64,9 @@ func (tx *Tx) Block(fingerprints []string) error { return tx.block(fingerprints,
 func (tx *Tx) BlockListed(fingerprints []string) error { return tx.block(fingerprints, fingerprints) }
 
 func (tx *Tx) block(fingerprints, byOperator []string) error {
+	if err := tx.mergeHearsay(&Hearsay{}); err != nil { // which may explain an entry, now that its host has a row
+		return err
+	}
 	earlier, err := tx.bareFingerprints()
 	if err != nil || len(earlier)+len(fingerprints) == 0 {
 		return err

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/hex"
 	"maps"
 	"slices"
 	"time"
@@ -16,6 +17,9 @@ type Hearsay struct {
 	Expelled   map[string]policy.Expulsion `json:"expelled"` // by key
 	Successors []string                    `json:"successors"`
 	Grants     policy.Grants               `json:"grants"`
+	// These two only wait for a ledger to bring the rows, and no policy repeats them.
+	EphemeralGrants map[string]policy.Grant `json:"ephemeral_grants,omitempty"` // the latest maxGrants
+	Revoked         []string                `json:"revoked,omitempty"`          // sorted, as keyPrefix gives them, in hex
 }
 
 // Hearsay returns it.
@@ -25,7 +29,7 @@ func (tx *Tx) Hearsay() (*Hearsay, error) {
 }
 
 func (told *Hearsay) isEmpty() bool {
-	return len(told.Expelled)+len(told.Successors)+len(told.Grants) == 0
+	return len(told.Expelled)+len(told.Successors)+len(told.Grants)+len(told.EphemeralGrants)+len(told.Revoked) == 0
 }
 
 // Spares reports whether a key is known to be sound, though it has a revoked host's name or address.
@@ -53,15 +57,15 @@ func (told *Hearsay) grantFor(m Machine) *Grant {
 }
 
 func hearsayOf(p *policy.Policy) *Hearsay {
-	told := &Hearsay{Expelled: map[string]policy.Expulsion{}, Successors: p.Successors, Grants: p.Grants}
+	told := &Hearsay{Expelled: map[string]policy.Expulsion{}, Successors: p.Successors, Grants: p.Grants, EphemeralGrants: p.EphemeralGrants}
+	for prefix := range p.RevokedKeys() {
+		told.Revoked = append(told.Revoked, hex.EncodeToString(prefix))
+	}
 	for _, e := range p.Expelled {
 		told.Expelled[e.Key] = e
 	}
 	return told
 }
-
-// SettleHearsay is for when a ledger has brought rows.
-func (tx *Tx) SettleHearsay() error { return tx.mergeHearsay(&Hearsay{}) }
 
 // mergeHearsay writes into the hosts' rows what concerns them, and keeps the rest.
 func (tx *Tx) mergeHearsay(more *Hearsay) error {
@@ -73,7 +77,9 @@ func (tx *Tx) mergeHearsay(more *Hearsay) error {
 	maps.Copy(told.Expelled, more.Expelled)
 	told.Successors = slices.Compact(slices.Sorted(slices.Values(append(told.Successors, more.Successors...))))
 	told.Grants.Merge(more.Grants)
-	for _, settle := range []func(*Hearsay) error{tx.settleExpulsions, tx.settleSuccessors, tx.settleGrants} {
+	told.Revoked = slices.Compact(slices.Sorted(slices.Values(append(told.Revoked, more.Revoked...))))
+	told.mergeEphemeralGrants(more.EphemeralGrants)
+	for _, settle := range []func(*Hearsay) error{tx.settleExpulsions, tx.settleRevoked, tx.settleSuccessors, tx.settleGrants, tx.settleEphemeralGrants} {
 		if err := settle(told); err != nil {
 			return err
 		}
@@ -97,6 +103,20 @@ func (tx *Tx) settleExpulsions(told *Hearsay) error {
 		}
 	}
 	return nil
+}
+
+func (tx *Tx) settleRevoked(told *Hearsay) error {
+	if len(told.Revoked) == 0 {
+		return nil
+	}
+	all, err := tx.Hosts()
+	for _, h := range all {
+		if i, found := slices.BinarySearch(told.Revoked, hex.EncodeToString(keyPrefix(h.ID))); found && err == nil {
+			h.Revoked, told.Revoked = true, slices.Delete(told.Revoked, i, i+1)
+			err = tx.PutHost(h)
+		}
+	}
+	return err
 }
 
 func (tx *Tx) settleSuccessors(told *Hearsay) error {
@@ -130,6 +150,38 @@ func (tx *Tx) settleGrants(told *Hearsay) error {
 		}
 		if told.Grants[addr] = left; len(left) == 0 {
 			delete(told.Grants, addr)
+		}
+	}
+	return nil
+}
+
+func (told *Hearsay) mergeEphemeralGrants(more map[string]policy.Grant) {
+	all := map[string]policy.Grant{}
+	maps.Copy(all, told.EphemeralGrants)
+	for key, g := range more {
+		if g.Time().After(all[key].Time()) {
+			all[key] = g
+		}
+	}
+	latestFirst := func(a, b string) int { return cmp.Or(all[b].Time().Compare(all[a].Time()), cmp.Compare(a, b)) }
+	for _, key := range slices.SortedFunc(maps.Keys(all), latestFirst)[min(len(all), maxGrants):] {
+		delete(all, key)
+	}
+	told.EphemeralGrants = all
+}
+
+func (tx *Tx) settleEphemeralGrants(told *Hearsay) error {
+	for key, heard := range told.EphemeralGrants {
+		h, err := tx.Host(key)
+		if h != nil {
+			delete(told.EphemeralGrants, key)
+			if g := (&Grant{heard.Groups, heard.Time()}); g.outranks(h.Grant) && !h.Revoked {
+				h.Grant = g
+				err = tx.PutHost(h)
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

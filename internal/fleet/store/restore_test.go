@@ -107,3 +107,50 @@ func TestAnotherToolsCertificateIsJudgedWhileALighthouseIsAwaited(t *testing.T) 
 		return err
 	})
 }
+
+// policyAfter returns what a database would publish that has h, after a change.
+func policyAfter(t *testing.T, h *Host, now time.Time, change func(*Host)) *policy.Policy {
+	p := new(policy.Policy)
+	rowAfter(t, h, func(tx *Tx) (err error) {
+		h := must(tx.Host(h.ID))
+		change(h)
+		must(h, tx.PutHost(h))
+		p.Blocklist = must(tx.PolicyBlocklist(now))
+		p.Revocations = must(tx.Revocations(p.Blocklist))
+		p.Grants, p.EphemeralGrants, err = tx.Grants()
+		return err
+	})
+	return p
+}
+
+func TestPoliciesTellADemotionFromARevocationWheneverTheRowComes(t *testing.T) {
+	now := pkitest.NotBefore.Add(time.Hour)
+	for _, ephemeral := range []bool{false, true} {
+		old, successor := member()
+		old.Membership.Ephemeral = ephemeral
+		demote := func(h *Host) {
+			h.Issued[0].Blocked = true
+			h.SetGrant(nil, now)
+			h.Assign(successor, now, Chosen)
+		}
+		handBack := func(p *policy.Policy) func(*Tx) error {
+			return func(tx *Tx) error { return errors.Join(tx.mergeHearsay(hearsayOf(p)), tx.mergeRevocations(p, now)) }
+		}
+		steps := map[rune]func(*Tx) error{
+			'd': handBack(policyAfter(t, old, now, demote)),
+			'r': handBack(policyAfter(t, old, now, func(h *Host) { demote(h); h.Revoked = true })),
+			'l': func(tx *Tx) error { return errors.Join(tx.mergeHost(old), tx.Block(nil)) },
+		}
+		// The demotion's policy, the revocation's, and a ledger that has neither.
+		for _, order := range []string{"ld", "dl", "ldr", "lrd", "dlr", "drl", "rdl", "rld"} {
+			s := openForTest(t, filepath.Join(t.TempDir(), "fleet.db"))
+			for _, step := range order {
+				must(step, s.Update(t.Context(), steps[step]))
+			}
+			h := must(Read(t.Context(), s, func(tx *Tx) (*Host, error) { return tx.Host(old.ID) }))
+			if revoked := len(order) == 3; h.ShutOut() != revoked || !revoked && !h.Denies("render") {
+				t.Errorf("ephemeral is %t, and after %q the row is shut out: %t, with the grant %+v", ephemeral, order, h.ShutOut(), h.Grant)
+			}
+		}
+	}
+}

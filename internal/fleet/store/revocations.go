@@ -73,7 +73,7 @@ func keyPrefix(host string) []byte {
 	return prefix
 }
 
-// mergeRevocations blocks what a policy does, but for the entries that have lapsed since, and revokes the keys that it names.
+// mergeRevocations blocks what a policy does, but for the entries that have lapsed since.
 func (tx *Tx) mergeRevocations(p *policy.Policy, now time.Time) error {
 	known, err := tx.allLapses()
 	if err != nil {
@@ -93,26 +93,5 @@ func (tx *Tx) mergeRevocations(p *policy.Policy, now time.Time) error {
 	if err := tx.noteLapses(learned); err != nil {
 		return err
 	}
-	if err := tx.revokeKeys(p); err != nil {
-		return err
-	}
 	return tx.Block(live)
-}
-
-func (tx *Tx) revokeKeys(p *policy.Policy) error {
-	revoked := map[string]bool{}
-	for prefix := range p.RevokedKeys() {
-		revoked[string(prefix)] = true
-	}
-	all, err := tx.Hosts()
-	for _, h := range all {
-		if h.Revoked || !revoked[string(keyPrefix(h.ID))] {
-			continue
-		}
-		h.Revoked = true
-		if err := tx.PutHost(h); err != nil {
-			return err
-		}
-	}
-	return err
 }

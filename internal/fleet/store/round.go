@@ -32,7 +32,7 @@ func (tx *Tx) Round() (Round, error) {
 }
 
 // mayLackGrant reports whether a ledger could still bring a later Grant of a host. Until the database is known to be old, the host's own
-// policy would have shown that. No policy has an ephemeral host's, but nor does another tool sign for one.
+// policy would have shown that. An ephemeral host's waits in any round, since no other tool signs for one.
 func (tx *Tx) mayLackGrant(h *Host) (bool, error) {
 	round, roundErr := tx.Round()
 	restored, err := tx.Restored()
