@@ -15,7 +15,7 @@ The first design noted a certificate only as it was refused, and so missed a pee
 The authority keeps an index in memory, since reading every row for each of a site's hosts would take the square of their number. It says nothing of an expired certificate: adopted networks list many whose hosts were given new ones on purpose.
 
 Its first answers had only the key, name and groups. A gateway that was signed again with fewer subnets, or at another address, then passed for a renewal and was shut out (`v-fleet-narrowed-gateway-is-locked-out`, by a tester, a model).
-They now have addresses and subnets too: `TestACertificateWithFewerRightsIsNoRenewal`. A certificate that 0.2.0 recorded has no subnets there, so its successor is still refused if only those differ.
+They now have addresses and subnets too: `TestACertificateWithFewerRightsIsNoRenewal`. 0.2.0 [recorded no subnets](narrowed-gateway-passes-for-a-renewal.md).
 That fix guessed the version from the lack of IPv6, and the next tester shut out a gateway that had really lost its IPv6 (`v-last-gateway-without-ipv6-is-locked-out`). The version is now recorded.
 
 **Still open.** Until the authority has answered, such a host has only a hash of the old certificate, from which nothing follows about the new. `fleet revoke` has no such gap.

@@ -33,6 +33,7 @@ func (h *Host) MayNotFollow(r *Report) bool {
 
 // Holders describes those of the host's certificates that have not lapsed, and that no command or blocklist has named.
 func (h *Host) Holders(now time.Time) policy.Holders {
+	h.completeHeld()
 	found := policy.Holders{}
 	for _, i := range h.Issued {
 		if !i.Blocked && now.Before(i.Lapses()) {

@@ -119,18 +119,38 @@ func (h *Host) Record(certs ...cert.Certificate) (added bool) {
 // RecordSigned is Record for certificates whose time of signing is known.
 func (h *Host) RecordSigned(at time.Time, certs ...cert.Certificate) (added bool) {
 	for _, c := range certs {
-		if h.Find(c) == nil {
-			i := describe(c)
-			i.Signed = cmp.Or(at, c.NotBefore()).UTC()
-			h.Issued, added = append(h.Issued, i), true
+		if known := h.Find(c); known != nil {
+			known.complete(describe(c))
+			continue
 		}
+		i := describe(c)
+		i.Signed = cmp.Or(at, c.NotBefore()).UTC()
+		h.Issued, added = append(h.Issued, i), true
 	}
 	return added
+}
+
+// complete adds what 0.2.0 did not record, from another entry for the same certificate.
+func (i *Issued) complete(other Issued) {
+	if i.Version == 0 {
+		i.Subnets, i.Version = other.Subnets, other.Version
+	}
+}
+
+// completeHeld does that for the host's present certificates, of which the row may have the only copy.
+func (h *Host) completeHeld() {
+	held, _ := h.Certs() // none for a new host
+	for _, c := range held {
+		if known := h.Find(c); known != nil {
+			known.complete(describe(c))
+		}
+	}
 }
 
 // Assign makes certs, which were signed at the given time, those that the host should be using.
 func (h *Host) Assign(certs []cert.Certificate, signed time.Time, source Source) {
 	certs = pki.ByVersion(certs)
+	h.completeHeld()
 	h.RecordSigned(signed, certs...)
 	h.Certificate, h.Current, h.Source, h.Changed = pki.EncodeCerts(certs...), describe(newest(certs)), source, Later(signed, h.Changed)
 	h.Prepared = false
@@ -175,6 +195,7 @@ func (h *Host) merge(other *Host) {
 	for _, theirs := range other.Issued {
 		if ours := h.entry(theirs.Fingerprint); ours != nil {
 			ours.Blocked, ours.Withheld = ours.Blocked || theirs.Blocked, ours.Withheld || theirs.Withheld
+			ours.complete(theirs)
 			if theirs.Signed.After(ours.Signed) {
 				ours.Signed = theirs.Signed
 			}
