@@ -11,6 +11,6 @@ The time is sent with a last page alone, or a ledger could drop a revoked host b
 
 **Tried or considered.** [A plain grace](outage-forgets-running-spot-hosts.md) revived a revoked host. Keeping lapsed rows for a week would do too, but every start hands the whole ledger back, and spot hosts come by the thousand.
 
-**Limit.** Every lapsed host is [still dropped](lost-ledger-forgets-running-spot-hosts.md) after `--trust-database`, or if a lighthouse runs 0.2.0, as nothing then says what was revoked.
+**Limit.** Every lapsed host is [still dropped](lost-ledger-forgets-running-spot-hosts.md) after `--trust-database`, as nothing then says what was revoked.
 
 **Tests.** `TestARestoreForgetsNoEphemeralHostThatLapsedInTheOutage`, `TestARestoreLeavesASpotHostTheTimeToRenew` and `TestALedgerDropsOnlyWhatTheAuthorityHasForgotten`.

@@ -1,6 +1,7 @@
 package fleetcmd
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -185,4 +186,39 @@ func TestAnExpiredLighthouseGetsNothingWhileAnotherMayKnowItRevoked(t *testing.T
 	old, request := south.client()
 	_, err := old.Sync(t.Context(), request)
 	wantError(t, err, "let north and south reach")
+}
+
+func TestALedgerThatGoesByItsOwnClockShowsWhichSpotHostsAreForgotten(t *testing.T) {
+	t.Parallel()
+	for _, released := range []string{"lighthouse", "authority"} {
+		t.Run("the "+released+" ran 0.2.0", func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t).serve()
+			north := r.lighthouse()
+			r.add("gone", "--ephemeral", "--lifetime", "1h")
+			spot, backup := r.add("spot", "--ephemeral"), r.backUp()
+			r.add("late")
+			north.stop()
+			r.restore(backup)
+			edit := func(path, statement string, args ...any) {
+				db, err := store.OpenSQLite(path)
+				check(t, err)
+				_, err = db.ExecContext(t.Context(), statement, args...)
+				check(t, errors.Join(err, db.Close()))
+			}
+			edit(north.ledgerFile(), `DELETE FROM records WHERE drop_at > 0 AND drop_at < ?`, time.Now().Add(2*time.Hour).Unix()) // at its last write
+			if north.timeless = released == "lighthouse"; !north.timeless {
+				edit(north.ledgerFile(), `DELETE FROM records WHERE id = 'settings/forgotten'`)
+				edit(r.file("fleet.db"), `DELETE FROM settings WHERE id = 'forgotten'`)
+			}
+			r.ahead.Store(int64(2 * ephemeralLifetime))
+			r.serve()
+			north.launch()
+			r.awaitSigning()
+			if r.row("gone").Joined || !r.row("spot").Joined {
+				t.Fatalf("the host that may have been revoked is %+v, and the one that lapsed in the outage is %+v", r.row("gone"), r.row("spot"))
+			}
+			spot.renew(2 * ephemeralLifetime)
+		})
+	}
 }

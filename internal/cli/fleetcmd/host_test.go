@@ -28,6 +28,8 @@ type host struct {
 	stop func()
 	// only takes the place of the policy's authorities, as a firewall would, unless it is nil.
 	only []config.HostPort
+	// timeless hosts report no time of day, as 0.2.0 does not.
+	timeless bool
 
 	loaded   *config.File
 	own      *config.Config
@@ -106,7 +108,14 @@ func (h *host) load() error {
 
 // launch runs the agent, and start also waits until the authority has heard from it.
 func (h *host) launch() {
-	h.stop = background(h.rig.t, agent.New(agent.Options{Daemon: h, Gate: new(agent.Gate), Dir: statedir.Dir(h.file("state")), Version: "test", Log: h.rig.log, Now: h.rig.now}).Run)
+	h.stop = background(h.rig.t, agent.New(agent.Options{Daemon: h, Gate: new(agent.Gate), Dir: statedir.Dir(h.file("state")), Version: "test", Log: h.rig.log, Now: h.now}).Run)
+}
+
+func (h *host) now() time.Time {
+	if h.timeless {
+		return time.Time{}
+	}
+	return h.rig.now()
 }
 
 func (h *host) start() *host {

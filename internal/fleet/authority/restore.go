@@ -31,6 +31,7 @@ type invitation struct {
 	ownClock bool
 	// The records that have come so far.
 	opened, damaged int
+	remains         store.Remains
 }
 
 // invitation is told whether the database has been at the ledger's position.
@@ -105,7 +106,7 @@ func (a *authority) hearAnswer(ctx context.Context, r *syncRequest) error {
 	}
 	if i, _ := a.invitations.get(r.from); i.position != 0 && i.opened > 0 && !r.LedgerEmpty {
 		a.invitations.put(r.from, invitation{})
-		return a.Store.Update(ctx, func(tx *store.Tx) error { return a.putAnswer(tx, r.from, i.round, i.answer()) })
+		return a.Store.Update(ctx, func(tx *store.Tx) error { return a.endHandBack(tx, r.from, i) })
 	} else if !r.LedgerEmpty {
 		return nil
 	}
@@ -116,6 +117,16 @@ func (a *authority) hearAnswer(ctx context.Context, r *syncRequest) error {
 		}
 		return a.putAnswer(tx, r.from, round.ID, store.Empty)
 	})
+}
+
+// endHandBack follows a ledger's last page.
+func (a *authority) endHandBack(tx *store.Tx, from caller, i invitation) error {
+	if i.round != "" && (i.ownClock || !i.remains.Noted) {
+		if err := tx.NoteForgotten(i.remains.Forgotten(a.Now())); err != nil {
+			return err
+		}
+	}
+	return a.putAnswer(tx, from, i.round, i.answer())
 }
 
 // putAnswer does nothing once another round has begun, as the earlier pages may have gone to another database.
@@ -174,6 +185,7 @@ func (a *authority) takePage(ctx context.Context, from caller, r *protocol.Resto
 	i, _ := a.invitations.get(from)
 	rows, damage := a.openRecords(r.Records)
 	i.opened, i.damaged = i.opened+len(rows), i.damaged+len(r.Records)-len(rows)
+	i.remains.Add(rows)
 	if damage != nil && i.opened == 0 && i.round != "" {
 		return protocol.Refuse(protocol.StatusForeignLedger, "no record of the ledger opens: %v", damage)
 	} else if damage != nil && i.opened == 0 {
@@ -182,14 +194,10 @@ func (a *authority) takePage(ctx context.Context, from caller, r *protocol.Resto
 		a.Log.Warn("A lighthouse's ledger has damaged records", "from", from.addr, "count", i.damaged)
 	}
 	err := a.Store.Update(ctx, func(tx *store.Tx) error {
-		err := a.mergeRows(tx, from, rows)
-		if err == nil && i.ownClock {
-			err = tx.NoteForgotten(a.Now().Unix())
-		}
-		if err != nil || !protocol.IsLastPage(r.Records) {
+		if err := a.mergeRows(tx, from, rows); err != nil || !protocol.IsLastPage(r.Records) {
 			return err
 		}
-		return a.putAnswer(tx, from, i.round, i.answer())
+		return a.endHandBack(tx, from, i)
 	})
 	if err == nil {
 		a.witnesses.noteMerged(from)

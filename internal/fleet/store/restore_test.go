@@ -154,3 +154,24 @@ func TestPoliciesTellADemotionFromARevocationWheneverTheRowComes(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatALedgersRowsShowOfThoseThatItHasDropped(t *testing.T) {
+	row := func(written, lapses int64) Row { return Row{Seq: time.Unix(written, 0).UnixMicro(), DropAt: lapses} }
+	for name, c := range map[string]struct {
+		rows []Row
+		want int64
+	}{
+		"none that lapses":    {[]Row{row(10, 0)}, 100},
+		"none that has":       {[]Row{row(10, 200)}, 100},
+		"some that have":      {[]Row{row(10, 70), row(20, 0), row(10, 50), row(10, 60)}, 49},
+		"one by a slow clock": {[]Row{row(10, 50), row(55, 0), row(10, 60)}, 55},
+	} {
+		var r Remains
+		for page := range slices.Chunk(c.rows, 2) {
+			r.Add(page)
+		}
+		if got := r.Forgotten(time.Unix(100, 0)); got != c.want {
+			t.Errorf("with %s, it has forgotten up to %d, not %d", name, got, c.want)
+		}
+	}
+}
