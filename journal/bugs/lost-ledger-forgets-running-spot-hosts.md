@@ -7,7 +7,7 @@
 **Cause.** Nothing then said whether the host had been revoked and forgotten since the backup, or its address leased again.
 
 **Fix, beside 0.2.0.** We had believed that a ledger which goes by its own clock says nothing. But it drops rows only as it is written to, and then all that have lapsed. So it has dropped none that lapses after one which it still has.
-That time, or that of its latest row if later, takes the place of the authority's note.
+That time, or that of its latest row if later, takes the place of the authority's note. With a real 0.2.0 as lighthouse, and as the last authority too, a host then outlasted an outage of 345 s, and a revoked one was forgotten.
 
 **Still open** after `--trust-database`: the ledger that is missing may have had the only word of a revocation. A lighthouse on 0.2.0 also drops the lapsed rows as it is filled again, so a second restore before those hosts renew forgets them.
 
