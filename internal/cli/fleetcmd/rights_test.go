@@ -3,6 +3,7 @@ package fleetcmd
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -411,4 +412,22 @@ func TestADemotionCoversCertificatesThatAreNotOnRecord(t *testing.T) {
 			t.Error("the earlier key is back")
 		}
 	})
+}
+
+func TestCertSignDemotesTheNextKeyOfAJoinedMachine(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, pc, next := r.lighthouse(), r.add("pc", "--groups", "admin,x").cert(), r.applicant(r.token())
+	public := write(t, filepath.Join(t.TempDir(), "pub"), string(cert.MarshalPublicKeyToPEM(cert.Curve_CURVE25519, next.key.Public)))
+	sign := func(groups string) string {
+		out := filepath.Join(t.TempDir(), "next.crt")
+		r.sign("--name", "pc", "--networks", pc.Networks()[0].String(), "--groups", groups, "--in-pub", public, "--out-crt", out)
+		return read(t, out)
+	}
+	first := sign("admin,x")
+	demoted := sign("x")
+	north.await("refusing the earlier certificates", func() bool { return !north.admits(certIn(t, first)) && !north.admits(pc) })
+	if wantGroups(t, r.shows(next, first), "x"); !north.admits(certIn(t, demoted)) {
+		t.Error("the new certificate is refused")
+	}
 }

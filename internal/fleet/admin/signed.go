@@ -110,12 +110,19 @@ func (a Admin) Assign(ctx context.Context, certs []cert.Certificate) (warnings [
 		if h.Membership != nil {
 			warnings = append(warnings, fmt.Sprintf("%s has joined the fleet, which will send it this certificate and keep renewing what that says", describe(h)))
 		}
-		if h.Choose(certs, a.Now()); slices.ContainsFunc(certs, h.Blocks) {
+		wasJoined, err := hasJoined(tx, h)
+		if err != nil {
+			return err
+		}
+		if h.Choose(certs, wasJoined, a.Now()); slices.ContainsFunc(certs, h.Blocks) {
 			return errors.New("this very certificate has been signed before, and is blocked: choose another --duration")
 		}
 		h.Prepared = prepared
+		if joined, err = hasJoined(tx, h); err != nil || !joined {
+			return err
+		}
 		others, err := otherKeys(tx, h)
-		if joined = slices.ContainsFunc(append(others, h), func(k *store.Host) bool { return k.Membership != nil }); err != nil || !joined {
+		if err != nil {
 			return err
 		}
 		demoted, err := a.limitKeys(tx, others, h.Current.Groups)
@@ -130,10 +137,16 @@ func (a Admin) Assign(ctx context.Context, certs []cert.Certificate) (warnings [
 	return warnings, err
 }
 
-// prepare has a ledger store certificates that are for a host which has joined, and reports whether they are.
+// prepare has a ledger store certificates that are for a known key of a machine which has joined, and reports whether they are.
 func (a Admin) prepare(ctx context.Context, certs []cert.Certificate) (bool, error) {
-	h, err := store.Read(ctx, a.Store, func(tx *store.Tx) (*store.Host, error) { return tx.HostFor(certs[0]) })
-	if err != nil || h.Membership == nil {
+	joined, err := store.Read(ctx, a.Store, func(tx *store.Tx) (bool, error) {
+		h, err := tx.HostFor(certs[0])
+		if err != nil {
+			return false, err
+		}
+		return hasJoined(tx, h)
+	})
+	if err != nil || !joined {
 		return false, err
 	}
 	return true, a.record(ctx, [][]cert.Certificate{certs}, func(tx *store.Tx, h *store.Host, certs []cert.Certificate) error {
@@ -154,6 +167,15 @@ func (a Admin) checkAssignable(tx *store.Tx, h *store.Host, certs []cert.Certifi
 func otherKeys(tx *store.Tx, h *store.Host) ([]*store.Host, error) {
 	keys, err := tx.HostsAt(h.Current.Addrs[0])
 	return slices.DeleteFunc(keys, func(k *store.Host) bool { return k.ID == h.ID || k.Machine() != h.Machine() || k.ShutOut() }), err
+}
+
+// hasJoined reports whether the machine of h has, with any of its keys. It is false for a key that has no certificate yet.
+func hasJoined(tx *store.Tx, h *store.Host) (bool, error) {
+	if h.Certificate == "" {
+		return false, nil
+	}
+	others, err := otherKeys(tx, h)
+	return slices.ContainsFunc(append(others, h), func(k *store.Host) bool { return k.Membership != nil }), err
 }
 
 // limitKeys holds keys to some groups, and reports whether one loses any.

@@ -149,12 +149,12 @@ func (h *Host) latest(signed []cert.Certificate, now time.Time) []cert.Certifica
 	return h.pair(signed[len(signed)-1], signed, now)
 }
 
-// Choose takes the certificates that an operator has signed with "cert sign". They end the other groups only of a host that will
-// be sent them and can use them at once. Any other would be cut off until somebody installs them.
-func (h *Host) Choose(certs []cert.Certificate, now time.Time) {
+// Choose takes the certificates that an operator has signed with "cert sign". They end the other groups only if the machine has
+// joined, with any key, so that it will be sent them and can use them at once. Any other would be cut off until somebody installs them.
+func (h *Host) Choose(certs []cert.Certificate, joined bool, now time.Time) {
 	c := newest(certs)
 	switch {
-	case h.Membership != nil && slices.Equal(describe(c).Addrs, h.Current.Addrs):
+	case joined && slices.Equal(describe(c).Addrs, h.Current.Addrs):
 		h.SetGrant(c.Groups(), now)
 	case h.managed():
 		h.widen(c.Groups(), now)
