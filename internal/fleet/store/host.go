@@ -175,17 +175,26 @@ func (h *Host) Lapses() time.Time {
 // Ephemeral reports whether the host is forgotten once its certificates have lapsed.
 func (h *Host) Ephemeral() bool { return h.Membership != nil && h.Membership.Ephemeral }
 
+// hasSuccessorOf reports whether h has replaced and blocked the certificate that another copy of the row takes for sound.
+// That copy can still have the later change, as a command or a join may have kept the certificate.
+func (h *Host) hasSuccessorOf(other *Host) bool {
+	blocks := func(by, of *Host) bool { i := by.entry(of.Current.Fingerprint); return i != nil && i.Blocked }
+	return blocks(h, other) && !blocks(other, other) && !blocks(h, h) && !blocks(other, h)
+}
+
 // merge adds what another copy of the row knows. Revocation is never undone.
 func (h *Host) merge(other *Host) {
+	if other.Membership != nil && (h.Membership == nil || !h.Changed.After(other.Changed)) {
+		h.Membership = other.Membership
+	}
+	if other.hasSuccessorOf(h) || other.Changed.After(h.Changed) && !h.hasSuccessorOf(other) {
+		h.Certificate, h.Current, h.Source, h.Prepared = other.Certificate, other.Current, other.Source, other.Prepared
+	}
 	if other.Changed.After(h.Changed) {
-		h.Certificate, h.Current, h.Source, h.Changed = other.Certificate, other.Current, other.Source, other.Changed
-		h.Prepared = other.Prepared
+		h.Changed = other.Changed
 	}
 	if other.Grant.outranks(h.Grant) {
 		h.Grant = other.Grant
-	}
-	if other.Membership != nil && (h.Membership == nil || h.Changed.Equal(other.Changed)) {
-		h.Membership = other.Membership
 	}
 	h.Revoked, h.Witness = h.Revoked || other.Revoked, h.Witness || other.Witness
 	h.Export = laterExport(h.Export, other.Export)

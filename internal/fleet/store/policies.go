@@ -55,9 +55,6 @@ func (tx *Tx) MergePolicy(p *policy.Signed, now time.Time) error {
 	if err := tx.PutTrust(trust); err != nil {
 		return err
 	}
-	if err := tx.mergeHearsay(hearsayOf(&p.Policy)); err != nil { // which tells a change of groups from a revocation
-		return err
-	}
 	if err := tx.mergeRevocations(&p.Policy, now); err != nil {
 		return err
 	}

@@ -134,7 +134,7 @@ func TestPoliciesTellADemotionFromARevocationWheneverTheRowComes(t *testing.T) {
 			h.Assign(successor, now, Chosen)
 		}
 		handBack := func(p *policy.Policy) func(*Tx) error {
-			return func(tx *Tx) error { return errors.Join(tx.mergeHearsay(hearsayOf(p)), tx.mergeRevocations(p, now)) }
+			return func(tx *Tx) error { return tx.mergeRevocations(p, now) }
 		}
 		steps := map[rune]func(*Tx) error{
 			'd': handBack(policyAfter(t, old, now, demote)),
@@ -172,6 +172,45 @@ func TestWhatALedgersRowsShowOfThoseThatItHasDropped(t *testing.T) {
 		}
 		if got := r.Forgotten(time.Unix(100, 0)); got != c.want {
 			t.Errorf("with %s, it has forgotten up to %d, not %d", name, got, c.want)
+		}
+	}
+}
+
+func TestALostChangeOfGroupsRevokesNoHostWhoseRowHasChangedSince(t *testing.T) {
+	now, later := pkitest.NotBefore.Add(time.Hour), pkitest.NotBefore.Add(2*time.Hour)
+	lost, successor := member("gpu")
+	first := lost.Current.Fingerprint
+	lost.Issued[0].Blocked = true
+	lost.SetGrant([]string{"gpu"}, now)
+	lost.Assign(successor, now, Chosen)
+	setAgain := func() *Host { // as "fleet groups" does with the same groups
+		h, _ := member()
+		h.SetGrant(h.Current.Groups, later)
+		h.Assign(must(h.Certs()), later, Chosen)
+		return h
+	}
+	joinedAgain, _ := member()
+	joinedAgain.Changed = later
+	demoting := policyAfter(t, lost, now, func(*Host) {})
+	for name, old := range map[string]*Host{"set again": setAgain(), "joined again": joinedAgain} {
+		for by, h := range map[string]*Host{
+			"a policy":     rowAfter(t, old, func(tx *Tx) error { return tx.mergeRevocations(demoting, later) }),
+			"a ledger":     rowAfter(t, old, func(tx *Tx) error { return tx.mergeHost(lost) }),
+			"the database": rowAfter(t, lost, func(tx *Tx) error { return tx.mergeHost(old) }),
+		} {
+			if i := h.entry(first); h.ShutOut() || !i.Blocked && !i.Withheld {
+				t.Errorf("%s, with the change in %s, it is shut out: %t, and its first certificate is %+v", name, by, h.ShutOut(), i)
+			}
+		}
+	}
+
+	for name, p := range map[string]*policy.Policy{
+		"0.2.0's":                {Blocklist: []string{first}},
+		"one with no new grant":  policyAfter(t, setAgain(), now, func(h *Host) { h.Issued[0].Withheld = true }),
+		"one that names the key": policyAfter(t, lost, now, func(h *Host) { h.Revoked = true }),
+	} {
+		if !rowAfter(t, setAgain(), func(tx *Tx) error { return tx.mergeRevocations(p, later) }).ShutOut() {
+			t.Errorf("a revocation in %s passes for a change of groups", name)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"database/sql"
 	"encoding/hex"
 	"maps"
@@ -73,8 +74,11 @@ func keyPrefix(host string) []byte {
 	return prefix
 }
 
-// mergeRevocations blocks what a policy does, but for the entries that have lapsed since.
+// mergeRevocations takes what a policy says of hosts. It blocks what that does, but for the entries that have lapsed since.
 func (tx *Tx) mergeRevocations(p *policy.Policy, now time.Time) error {
+	if err := cmp.Or(tx.withholdRegrouped(p), tx.mergeHearsay(hearsayOf(p))); err != nil { // which tell a change of groups from a revocation
+		return err
+	}
 	known, err := tx.allLapses()
 	if err != nil {
 		return err
@@ -94,4 +98,27 @@ func (tx *Tx) mergeRevocations(p *policy.Policy, now time.Time) error {
 		return err
 	}
 	return tx.Block(live)
+}
+
+// withholdRegrouped ends each present certificate that a policy lists, if that also tells of a change to the host's groups
+// which came after it was signed, and which the database has lost. The row may have changed since, and so outrank that grant.
+func (tx *Tx) withholdRegrouped(p *policy.Policy) error {
+	if len(p.Grants)+len(p.EphemeralGrants) == 0 {
+		return nil
+	}
+	all, err := tx.Hosts()
+	for _, h := range all {
+		g := p.Grants.Find(h.Machine().Addr, h.Machine().Name)
+		if own, ok := p.EphemeralGrants[h.ID]; ok {
+			g = &own
+		}
+		if _, listed := slices.BinarySearch(p.Blocklist, h.Current.Fingerprint); !listed || g == nil || h.ShutOut() || err != nil {
+			continue
+		}
+		if i := h.entry(h.Current.Fingerprint); g.Time().After(i.Signed) && (h.Grant == nil || !g.Time().Equal(h.Grant.Changed)) {
+			i.Withheld = true
+			err = tx.PutHost(h)
+		}
+	}
+	return err
 }
