@@ -15,9 +15,12 @@
 **Two gaps in that fix,** found by reading. One set of directions had every lighthouse's grant, and left all out from about ten on. And a host under a policy of 0.2.0 had no directions to show, so it did not ask.
 Each lighthouse now has directions with its own grant alone, and a digest stands in for groups that would not fit. A host with none shows its policy's signed header.
 
+A tester, a model, found a third (`t-fleet-promoted-lighthouse-refused-while-database-is-down`): an authority that answers 503, as with its database down, counted as one in reach. A host now asks then too.
+
 **Cost.** The host waits about 5 s for the answer. Lighthouses' groups travel in clear, as they do in a handshake. A policy has about 400 bytes more for each lighthouse whose groups were set.
 
-**Still open.** A lighthouse on 0.2.0 gives no directions, and its handshake has only the certificate. The host waits for the authority or another lighthouse.
+**Still open.** A lighthouse on 0.2.0 gives no directions, and its handshake has only the certificate. The host waits for the authority or another lighthouse. The same script shows it with `--old-lighthouse`.
+Refusing the second command for 5 minutes would end it, but would hold up every operator who mends a slip, for a fault that also needs a host to be off and the authority to be down.
 
-**Tests.** `TestAHostThatMissedALighthousesPromotionStillAdmitsIt`, `TestALighthousesDirectionsHaveItsGrantWhateverTheSize` and `TestAHostAsksEachLighthouseForItsOwnGrantUnderAnyPolicy`.
+**Tests.** `TestAHostThatMissedALighthousesPromotionStillAdmitsIt`, `TestAHostAsksForDirectionsWhileTheAuthorityCanGiveNoPolicy`, `TestALighthousesDirectionsHaveItsGrantWhateverTheSize` and `TestAHostAsksEachLighthouseForItsOwnGrantUnderAnyPolicy`.
 In `e2e`, `TestAHostThatMissedItsLighthousesPromotionStarts`, and `TestAHostThatMissedThePromotionOfAnOldLighthouseStarts` as an expected failure.

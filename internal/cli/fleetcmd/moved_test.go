@@ -41,6 +41,19 @@ func direct(lighthouse net.PacketConn, directions []byte) {
 
 func TestAHostThatMissedALighthousesPromotionStillAdmitsIt(t *testing.T) {
 	t.Parallel()
+	missPromotion(t, func(r *rig, _ *host) { r.stop() })
+}
+
+func TestAHostAsksForDirectionsWhileTheAuthorityCanGiveNoPolicy(t *testing.T) {
+	t.Parallel()
+	missPromotion(t, func(r *rig, north *host) {
+		north.stop()
+		r.stop()
+		r.serve() // which waits for north
+	})
+}
+
+func missPromotion(t *testing.T, fault func(r *rig, north *host)) {
 	socket, err := net.ListenPacket("udp", ownLoopback())
 	check(t, err)
 	defer socket.Close()
@@ -55,7 +68,7 @@ func TestAHostThatMissedALighthousesPromotionStillAdmitsIt(t *testing.T) {
 	r.run("groups", "north", "infra,dns")
 	north.await("promoted", func() bool { return len(north.cert().Groups()) == 2 })
 	go direct(socket, r.policy().DirectionsAt(addrOf(north.cert())))
-	r.stop()
+	fault(r, north)
 	web.launch()
 	web.await("admitting the lighthouse", func() bool { return web.admits(north.cert()) })
 	if web.admits(demoted) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/http"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -56,7 +57,7 @@ func (a *Agent) seekDirections(ctx context.Context) {
 			return
 		}
 		status := a.Status()
-		if !isUnreachable(status.Authority) {
+		if !isUnreachable(status.Authority) && !protocol.HasStatus(status.Authority, http.StatusServiceUnavailable) {
 			continue
 		}
 		state, cfg, id := a.Daemon.InForce()
