@@ -34,7 +34,7 @@ A tester, also a model, had seen this with its own seeds. These runs were on a m
 Wherever the log was read against TCP that was lost between Laneways, it had a `window_queue` drop: the flow's queue was longer than its window could send in 200 ms and two round trips. None was a handover's loss or a late drop.
 The windows were of two kinds. Some had just begun, on a new leg or in a new process. Others had shrunk to 9 to 20 kB, after a path grew longer or on the overloaded machine, presumably as that delay passed for a queue.
 
-TCP sends those segments again, so this costs speed. It was not changed. A longer queue would hold up the retransmissions, and a mark cannot make room in a full one.
+TCP sends those segments again, so this costs speed. It was [fixed later](bugs/window-drops-on-paths-with-room.md).
 
 ## Forty more, at ad0e1e79
 

@@ -19,7 +19,6 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 - A daemon of commit da8302b [vanished after an upgrade](bugs/refused-thread-ends-the-daemon.md).
 - Daemons that stopped together on one machine [waited over 10 s for its kernel](bugs/daemon-does-not-stop.md).
 - `TestOrderOfWholeAndFragmentedDatagrams` saw reordering once. It has passed in every full run since.
-- In 3 of 20 runs of `audit-chaos`, [a new or shrunken window dropped TCP segments](chaos-on-fresh-seeds.md) as `window_queue`, on paths that were not full.
 - With a 1.6.1 as one of two relays, [39 datagrams between Laneways were lost](chaos-on-fresh-seeds.md) after a renewal.
 - In runs with upgrades, up to 0.04% of UDP to a relayed Nebula was lost.
 - In a run of `audit-chaos`, a path grew 100 ms longer while its sender was paused, and [its last 17 datagrams were lost](bugs/longer-path-loses-its-last-packets.md).

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"laneway/internal/packet"
+	"laneway/internal/window"
 	"laneway/internal/wire"
 )
 
@@ -44,6 +45,10 @@ func TestBytesWhoseAcksDiedWithTheirPathAreNotSentAgain(t *testing.T) {
 
 func TestAFullQueueKeepsRetriesAndTheNewestPacket(t *testing.T) {
 	l := newLink()
+	for range 3 { // the path marks what it is sent, which shows that it is full
+		l.now = l.now.Add(10 * ms)
+		l.Window.Update(window.Feedback{Sample: window.Sample{Sent: l.now.Add(-10 * ms), Arrived: l.now, RTT: 10 * ms}, Acked: 60000, Marked: 1}, l.now)
+	}
 	s := l.stream(1, 0, 0)
 	for seq := 0; l.counts.Dropped == 0; seq += 60000 {
 		if !s.Push(record(seq, 60000), l.now) {

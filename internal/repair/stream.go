@@ -78,6 +78,8 @@ type Stream struct {
 	waiting      fifo[Record]
 	waitingBytes int
 	queue        window.Queue
+	// resentBy is when TCP will have sent again the last packet that the queue dropped.
+	resentBy mono.Time
 
 	// kept has the records with offsets, from the first that is not wholly acknowledged. They end at end.
 	kept fifo[Record]
@@ -103,10 +105,10 @@ func (s *Stream) Push(r Record, now mono.Time) bool {
 	if s.Empty() {
 		s.advanced = now
 	}
-	if n := s.waiting.len(); !s.hasRoom() && !s.waiting.all()[n-1].Retry {
+	if n := s.waiting.len(); !s.hasRoom(now) && !s.waiting.all()[n-1].Retry {
 		last := s.waiting.popLast()
 		s.waitingBytes -= len(last.bytes)
-		s.drop(last)
+		s.shed(last, now)
 	}
 	if s.Ended() || !s.share.take(len(r.buffer.Bytes)) {
 		r.buffer.Release()
@@ -130,8 +132,9 @@ func (s *Stream) Backlogged() bool { return s.waitingBytes > maxBatch }
 
 // Futile reports whether TCP had better send again what s keeps. If it keeps timing out behind old packets, the path is dead, or they lie beyond
 // one that was dropped, so that the receiving program can read none of them. And packets older than maxAge would teach it a timeout of over 3 s.
+// But one that advances as its window grows has dropped nothing, and is catching up.
 func (s *Stream) Futile(now mono.Time) bool {
-	if s.kept.len() == 0 {
+	if s.kept.len() == 0 || s.Stalled(now) <= 0 && !s.congested(now) {
 		return false
 	}
 	age := now.Sub(s.kept.first().queued)
@@ -160,6 +163,12 @@ func (s *Stream) End() {
 		s.release(s.kept.pop())
 	}
 	s.waitingBytes, s.acked, s.lost, s.unsent = 0, nil, nil, nil
+}
+
+// shed drops a packet of a stream that goes on.
+func (s *Stream) shed(r Record, now mono.Time) {
+	s.resentBy = now.Add(2 * s.maxWait())
+	s.drop(r)
 }
 
 func (s *Stream) drop(r Record) {
@@ -269,11 +278,11 @@ func (s *Stream) dequeue(sub *subflow, now mono.Time) {
 	}
 	signal := !r.Retry && now >= s.regrouped && s.queue.Signals(w, waited, len(r.bytes), s.waitingBytes, now)
 	stale := waited > w.MaxWait() && s.waitingBytes > 0 && (!r.Retry || waited > 2*Lifetime)
-	if stale || signal && r.ecn == packet.NotECT {
-		s.drop(r)
+	if (stale || signal && r.ecn == packet.NotECT) && (s.congested(now) || waited > w.Patience()) {
+		s.shed(r, now)
 		return
 	}
-	if signal {
+	if signal && r.ecn != packet.NotECT {
 		packet.SetECN(r.bytes[wire.RecordHeaderLen:], packet.CE)
 	}
 	r.offset = s.end

@@ -160,8 +160,16 @@ func (s *Stream) answered(now mono.Time) bool {
 	return slices.ContainsFunc(s.subflows, func(sub *subflow) bool { return !sub.Leg.overdue(now) })
 }
 
-// hasRoom reports whether its legs can send what is waiting before that is too old.
-func (s *Stream) hasRoom() bool {
+// congested reports whether s must keep its queue short: a path of its can carry no more, or a retransmission would wait behind that queue.
+func (s *Stream) congested(now mono.Time) bool {
+	return now < s.resentBy || slices.ContainsFunc(s.subflows, func(sub *subflow) bool { return sub.Leg.Window.Saturated() })
+}
+
+// hasRoom reports whether its legs may yet send what is waiting before that is too old.
+func (s *Stream) hasRoom(now mono.Time) bool {
+	if !s.congested(now) {
+		return true
+	}
 	room := 0
 	for _, sub := range s.subflows {
 		if room += sub.Leg.Window.MaxBacklog(); room >= s.waitingBytes {

@@ -84,6 +84,8 @@ type Controller struct {
 	peak, cliff float64
 	// squeezed counts rounds in a row. After an overflow, wary and held count down rounds, and overflowing epochs.
 	squeezed, wary, held, overflowing int
+	// evidence is what the queue has lately shown of a full path: see Saturated.
+	evidence int
 	// recovery is when the window was last cut. What was sent before then cannot cut it again.
 	recovery mono.Time
 }
@@ -171,6 +173,8 @@ func (c *Controller) endRound(now mono.Time) {
 	used := max(float64(r.peak), rate*c.span(c.queue.standing))
 
 	c.full = r.backlogged && used > c.size/2
+	c.weighQueue()
+	c.checkDispersion(rate)
 	switch {
 	case c.rerouted(rate, now.Sub(r.began)):
 		c.takeLongerRoute(carried)

@@ -17,16 +17,24 @@ const (
 	turnTarget = 100 * time.Millisecond
 	// minRTO is Linux's.
 	minRTO = 200 * time.Millisecond
+	// A window catches up with its flows within growthTime and growthRounds. A much longer wait would teach TCP a timeout of over 3 s.
+	growthTime, growthRounds = time.Second, 4
 )
 
-// MaxWait returns the longest that a packet is worth keeping. When a path dies or slows, one signal in a round trip
+// MaxWait returns the longest that a packet is worth keeping for a path that is saturated, or silent. When a path dies or slows, one signal in a round trip
 // is too few: TCP times out, and its retransmission must not wait behind the packets that it replaces.
 func (c *Controller) MaxWait() time.Duration {
 	rtt, _ := c.RTT()
 	return minRTO + 2*rtt
 }
 
-// MaxBacklog returns how much may wait: what can leave within MaxWait. Later packets are dropped, since TCP puts the retransmission that it needs most first.
+// Patience returns the longest that a packet may wait for a window that has yet to saturate its path, and so has to grow.
+func (c *Controller) Patience() time.Duration {
+	rtt, _ := c.RTT()
+	return growthTime + growthRounds*rtt
+}
+
+// MaxBacklog returns how much may wait for a saturated path: what can leave within MaxWait. Later packets are dropped, since TCP puts the retransmission that it needs most first.
 func (c *Controller) MaxBacklog() int { return int(c.pace() * c.MaxWait().Seconds()) }
 
 // needsSlack reports whether TCP needs the whole queueTarget to keep the leg full, however short its path. That is so if
@@ -44,7 +52,7 @@ type Queue struct {
 
 // Signals lets a queue stand that keeps the leg full through TCP's cut, even if the leg has yielded for a moment.
 // It is asked as each packet of a size leaves the queue, with so many bytes behind it, for a leg that c controls.
-// If it says so the packet, which may be a super-packet, is marked with CE, or else dropped.
+// If it says so the packet, which may be a super-packet, is marked with CE, or else dropped if the path is saturated.
 func (q *Queue) Signals(c *Controller, waited time.Duration, size, behind int, now mono.Time) bool {
 	rtt, _ := c.RTT()
 	allowed := queueTarget + rtt

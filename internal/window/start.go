@@ -32,6 +32,9 @@ func (c *Controller) start(f Feedback, queue time.Duration) {
 	if f.Sent != 0 {
 		c.bursts.add(f, c.delays.queue-2*c.queue.scatter)
 	}
+	if timed := c.bursts.rate(); timed > 0 && timed < c.rate { // the path has carried more, so that was a pause
+		c.bursts = dispersion{}
+	}
 	if queue < 2*target && !c.overflowed() {
 		c.size = max(c.size, min(c.size+float64(f.Acked), 3*float64(c.round.peak), maxWindow))
 	}
@@ -39,4 +42,15 @@ func (c *Controller) start(f Feedback, queue time.Duration) {
 		c.size = max(fills, minWindow)
 		c.state, c.growth, c.fair = steady, minGrowth, newCubic(max(c.size, float64(c.round.peak)))
 	}
+}
+
+// checkDispersion takes the rate of a round. If the bursts ended the start in it, and it carried far more than they said, they timed a pause and not a bottleneck.
+func (c *Controller) checkDispersion(rate float64) {
+	if c.state == starting {
+		return
+	}
+	if timed := c.bursts.rate(); timed > 0 && rate > 2*timed && c.overflowing == 0 {
+		c.state, c.size = starting, max(c.size, rate*c.span(0))
+	}
+	c.bursts = dispersion{}
 }

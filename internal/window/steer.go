@@ -91,10 +91,12 @@ func (c *Controller) keepUp(used float64, took time.Duration) {
 // two rounds later, so it must add little to that, however long the path.
 func (c *Controller) leastGrowth() float64 { return min(minGrowth, noise.Seconds()/c.span(0)) }
 
+// extra returns what the leg queues beyond its share of the target. For a small one it is relatively more, so that shares even out.
+func (c *Controller) extra() float64 { return math.Sqrt(c.weight()*c.size*Datagram) / 4 }
+
 // followDelay moves the window toward the one that holds the queue at the target, after a round that used so much of it.
 func (c *Controller) followDelay(carried, used float64) {
-	// Each leg queues a little beyond its share of the target, and a small one relatively more, so that shares even out.
-	extra := math.Sqrt(c.weight()*c.size*Datagram) / 4
+	extra := c.extra()
 	q, target, least, most := &c.queue, c.target(), c.leastGrowth(), c.growthLimit(used)
 	step, unhindered := extra*least/minGrowth, c.size*(1+c.growth)
 	if c.shortQueue() { // growthLimit bounds it
