@@ -199,6 +199,10 @@ func (p *Plane) holdsFrames(all caps, r *Relay, channel uint8, frames [][]byte, 
 	if !shape.Join(&q.backlogs[channel], c, now) {
 		return p.dropCapped(len(frames))
 	}
+	// Frames that wait are sent one by one, from one thread, which on a busy host falls behind far below the rate.
+	if b := q.backlogs[channel]; c != nil && b.Cap() == c && b.Passes(sizeOf(frames), now) {
+		return false
+	}
 	c = q.backlogs[channel].Cap()
 	for i := 0; c != nil && i < len(frames); i++ {
 		batch := capped{packets: [][]byte{slices.Clone(frames[i])}, backlog: q.backlogs[channel], peer: r.hop.addrs[0], relay: q, channel: channel, stale: mono.Never}

@@ -69,6 +69,23 @@ func TestAChangeOfCapDropsNoRelayedFrames(t *testing.T) {
 	}
 }
 
+// The clock does not call Expire, as on a relay whose timer waits for a core.
+func TestFramesWithinARelaysCapDoNotWaitForItsTimer(t *testing.T) {
+	w := newWorld(t)
+	a, r, b := w.start(1), w.start(2), w.start(3)
+	toB, toA := w.relay(a, r, b)
+	w.handshake(a, b, false, toB, toA).promote()
+	s, roomy := newStream(a, b), capOn(b)
+	roomy[0].Rate = 400e6
+	r.SetCaps(roomy)
+	for range 100 {
+		s.send(10)
+		w.flow()
+		w.now = w.now.Add(5 * ms)
+	}
+	s.expectLost(0)
+}
+
 func TestAPathThatMovesToAnotherCapDropsNothing(t *testing.T) {
 	w, p := newPair(t, false)
 	second := netip.MustParseAddrPort("203.0.113.9:4242")

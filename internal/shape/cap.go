@@ -97,6 +97,11 @@ func (b *Backlog[B]) Cap() *Cap[B] {
 // Empty reports whether none of the flow's batches is waiting.
 func (b *Backlog[B]) Empty() bool { return b == nil || b.waiting.Load() == 0 }
 
+// Passes reports whether bytes of the flow may leave at once, since none of it waits and its cap has room. They are then counted as by Leave.
+func (b *Backlog[B]) Passes(bytes int, now mono.Time) bool {
+	return b.Empty() && b.cap.hasSpare(bytes, now) && b.Leave(b.cap, bytes, now)
+}
+
 // Done says that a released batch has its place in the order, so that later packets cannot pass it.
 func (b *Backlog[B]) Done() { b.waiting.Add(-1) }
 

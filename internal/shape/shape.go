@@ -203,6 +203,13 @@ func (q *Queue[B]) advance(clock *mono.Time, bytes int, now mono.Time) {
 	*clock = min(max(*clock, q.usableSince(now)).Add(took), now.Add(maxDebt))
 }
 
+// hasSpare reports whether the unused time covers all that waits, and so many bytes more.
+func (q *Queue[B]) hasSpare(bytes int, now mono.Time) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return now.Sub(max(q.free, q.paced, q.usableSince(now))).Seconds()*q.rate >= float64(q.held+bytes)
+}
+
 // usableSince returns from when unused time may be made up for. Time in which batches waited went unused only
 // because this host was late to send them. Without it a queue would stand, and be taken for congestion.
 func (q *Queue[B]) usableSince(now mono.Time) mono.Time {

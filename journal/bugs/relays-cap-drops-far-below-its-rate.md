@@ -1,0 +1,13 @@
+# On busy cores, a relay's rate cap dropped frames far below its rate
+
+**Found by** a developer, a model, with seeds 88108 and 917335 of `audit-chaos` and a build that logged each drop.
+
+**How it showed.** A relay with a cap of 400 Mbit/s, which was offered well under a quarter of that, dropped 38,579 frames in 30 s as `rate_cap`. Relayed TCP stalled for 12 s. Two such runs shared four cores with other work.
+
+**Cause.** Every frame under a cap waited for the timer's thread, which sends them one at a time, and at most 64 in a turn. It fell behind. CoDel then took the wait for congestion, and frames that were 400 ms old were dropped.
+[Making up for a late alarm](busy-host-drops-under-its-cap.md) gives that thread the credit, but not the time.
+
+**Fix.** Frames leave from the thread that read them, if none of their channel waits, and the cap's unused time covers them and all that does.
+A host's own packets still wait for the timer. They are fewer, and no run showed such drops.
+
+**Test.** `TestFramesWithinARelaysCapDoNotWaitForItsTimer`, in `internal/plane`.
