@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
 )
@@ -27,14 +26,16 @@ func TestASenderOutlivesALimitOnItsMemory(t *testing.T) {
 	check(t, err)
 	limit := idle<<10 + 32<<20
 	check(t, unix.Prlimit(pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: limit, Max: limit}, nil))
-	load := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{Streams: 32, Grace: time.Second}, traffic.UDPOptions{})
+	eventually(t, patience, func() error {
+		if !regexp.MustCompile(`table_mib=\d\d?\b`).MatchString(a.Log()) {
+			return errors.New("the daemon has not noticed its limit")
+		}
+		return nil
+	})
+	load := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{Streams: 32, Grace: 2 * patience}, traffic.UDPOptions{})
 	time.Sleep(2 * time.Second)
-	var symptom error
 	if !a.Running() {
-		symptom = errors.New("the daemon has died")
+		t.Fatal("the daemon has died")
 	}
-	a.Kill()
-	load.stop()
-	load.done.Wait()
-	knownbug.Sometimes(t, "memory-limit-ends-a-sender", symptom)
+	load.finish()
 }

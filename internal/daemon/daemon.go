@@ -49,6 +49,7 @@ type parts struct {
 	dns         *dns.Server
 	hostNames   hostNames
 	lateSenders lateSenders
+	tableBytes  int         // see fitMemory
 	names       chan string // to look up again
 	tables      *bound.Reporter
 	exporter    *metrics.Exporter           // nil until the parts run
@@ -97,6 +98,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		InheritDSCP: cfg.Listen.DSCP.Inherit,
 	})
 	p.plane.SetCaps(cfg.Listen.RateCaps)
+	p.fitMemory()
 	p.tables = bound.NewReporter(log.Logger, &p.plane.Overflows, &p.control.inbox.overflows, p.firewall.Overflows(), p.dns.Overflows())
 	p.mesh, err = mesh.New(mesh.Options{
 		Config:      cfg,
@@ -171,6 +173,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 				p.dns.Sweep(mono.Now())
 				p.tables.Check(mono.Now())
 				p.edge.ports.DiscardPunches()
+				p.fitMemory()
 				if trim.due(readRuntime("/gc/heap/allocs:bytes"), readRuntime("/gc/heap/live:bytes")) {
 					p.plane.ReleaseKeys()
 					go debug.FreeOSMemory() // which an upgrade must not wait for

@@ -4,7 +4,6 @@ import (
 	"os"
 	"path"
 	"regexp"
-	"slices"
 	"strconv"
 
 	"github.com/prometheus/procfs"
@@ -33,28 +32,20 @@ func readCores() (c cores) {
 	}
 	if self, err := fs.Self(); err == nil {
 		groups, _ := self.Cgroups()
-		c.throttled = throttled("/sys/fs/cgroup", groups)
+		c.throttled = throttled(cgroupMount, groups)
 	}
 	return c
 }
 
 var throttledLine = regexp.MustCompile(`(?m)^nr_throttled (\d+)$`)
 
-// throttled reads cgroups of either version. In a container, the root of the mount may be its own.
+// throttled sums the counts of the cgroups, and of those above them.
 func throttled(mount string, groups []procfs.Cgroup) (periods uint64) {
-	for _, g := range groups {
-		root := mount
-		if slices.Contains(g.Controllers, "cpu") {
-			root = path.Join(mount, "cpu")
-		} else if g.HierarchyID != 0 {
-			continue
-		}
-		for dir := path.Join(root, g.Path); len(dir) >= len(root); dir = path.Dir(dir) {
-			text, _ := os.ReadFile(path.Join(dir, "cpu.stat"))
-			if m := throttledLine.FindSubmatch(text); m != nil {
-				n, _ := strconv.ParseUint(string(m[1]), 10, 64)
-				periods += n
-			}
+	for _, dir := range cgroupDirs(mount, "cpu", groups) {
+		text, _ := os.ReadFile(path.Join(dir, "cpu.stat"))
+		if m := throttledLine.FindSubmatch(text); m != nil {
+			n, _ := strconv.ParseUint(string(m[1]), 10, 64)
+			periods += n
 		}
 	}
 	return periods

@@ -58,7 +58,7 @@ func (g *Guard) deliver(f *flow, r *Run, to Sink, now mono.Time) {
 		d.data = append(d.data, part...)
 	}
 	d.ends = append(d.ends, len(d.data))
-	full := g.heldBytes.Add(int64(len(d.data)-before+heldOverhead)) > MaxHeldBytes
+	full := g.overfills(int64(len(d.data) - before + heldOverhead))
 	if full {
 		g.overflows.Overflow(bound.HeldBytes)
 	}

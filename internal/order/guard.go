@@ -76,6 +76,9 @@ type Sink interface {
 // Guard delivers a run only if it was stamped after all that its flow has
 // delivered. The check and the write are one step, under the flow's own lock.
 type Guard struct {
+	// Memory may lower MaxHeldBytes.
+	Memory bound.Memory
+
 	seed   maphash.Seed
 	shards [guardShards]shard
 	alarm  func(mono.Time)

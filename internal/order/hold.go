@@ -40,7 +40,7 @@ func (g *Guard) hold(f *flow, r *Run, to Sink, now mono.Time) {
 		i--
 	}
 	f.held = slices.Insert(f.held, i, h)
-	if g.heldBytes.Add(h.cost()) > MaxHeldBytes {
+	if g.overfills(h.cost()) {
 		g.overflows.Overflow(bound.HeldBytes)
 		f.openFirst()
 		g.release(f, to, latest, now)
@@ -49,6 +49,11 @@ func (g *Guard) hold(f *flow, r *Run, to Sink, now mono.Time) {
 	if i == 0 {
 		g.alarm(h.until)
 	}
+}
+
+// overfills counts more bytes as held, and reports whether that is too many.
+func (g *Guard) overfills(bytes int64) bool {
+	return g.heldBytes.Add(bytes) > int64(g.Memory.Limit(MaxHeldBytes))
 }
 
 func (h *heldRun) cost() int64 { return int64(len(h.Parts[0]) + heldOverhead) }

@@ -98,7 +98,7 @@ func (r *receiver) waitsForOthers(d *datagram, now mono.Time) bool {
 // setAside reports whether it has taken care of d. What is not ahead of its class has overtaken nothing.
 func (in *Inbound) setAside(r *receiver, class int, d *datagram) bool {
 	a := &r.aside
-	if d.seq() <= r.window.HighestOf(in.plane.replayClass(d)) || in.plane.Overflows.Full(bound.HeldBytes, int(in.plane.timers.aside.Load()), maxAside) {
+	if d.seq() <= r.window.HighestOf(in.plane.replayClass(d)) || in.plane.Overflows.Full(bound.HeldBytes, int(in.plane.timers.aside.Load()), in.plane.TableLimit(maxAside)) {
 		return false
 	}
 	if d.Type == wire.TypeClose {

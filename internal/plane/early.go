@@ -74,7 +74,7 @@ func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path, stamp mono.Tim
 	if p.sessions.get(index) != nil {
 		return false
 	}
-	for e.cost += heldCost(b); e.cost > maxEarly; {
+	for e.cost += heldCost(b); e.cost > int64(p.TableLimit(maxEarly)); {
 		p.drop(DropUnknownIndex, 1)
 		e.cost -= heldCost(e.kept[0].data)
 		e.kept[0] = earlyDatagram{}

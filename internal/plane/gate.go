@@ -139,7 +139,7 @@ func (p *Plane) await(addr netip.Addr, q *Ingress, b gated, now mono.Time) *Tunn
 	if (state != gateNoTunnel || p.rerouteDue(g) != mono.Never) && d.watched.Add(g, &g.listed) {
 		p.cfg.Alarm(now)
 	}
-	room := maxGateBytes
+	room := p.TableLimit(maxGateBytes)
 	if g.packets >= surePackets {
 		room /= 2
 	}

@@ -107,6 +107,7 @@ type Plane struct {
 	Overflows bound.Counts
 
 	cfg        Config
+	memory     bound.Memory // see LimitTables
 	routes     atomic.Pointer[route.Table]
 	guard      *order.Guard
 	frameGuard *order.Guard
@@ -157,6 +158,16 @@ func New(cfg Config) *Plane {
 
 // NewIO returns a way out for one more thread.
 func (p *Plane) NewIO() IO { return p.cfg.NewIO() }
+
+// LimitTables holds each table of packets to so many bytes, which must be several of the longest. It may be called from any goroutine.
+func (p *Plane) LimitTables(bytes int) {
+	for _, m := range []*bound.Memory{&p.memory, &p.guard.Memory, &p.frameGuard.Memory, &p.streams.kept.Memory, &p.streams.held.Memory} {
+		m.Set(bytes)
+	}
+}
+
+// TableLimit returns a table's own bound in bytes, or what LimitTables was given if that is less.
+func (p *Plane) TableLimit(own int) int { return p.memory.Limit(own) }
 
 // SetRoutes puts a new routing table in force.
 func (p *Plane) SetRoutes(t *route.Table) {

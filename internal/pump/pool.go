@@ -45,10 +45,14 @@ func (pl *pool) control(op int, s *source) {
 	}
 }
 
-// mayCall reports whether there is a core for one more worker. Each pool's
+// workerBytes is about what one more busy worker adds to the buffers that are being read, sealed or waiting for their turn. All of them count as one table.
+const workerBytes = 4 << 20
+
+// mayCall reports whether there is a core, and memory, for one more worker. Each pool's
 // first worker is mostly asleep while the other pool is busy, so the two count as one.
 func (pl *pool) mayCall(now mono.Time) bool {
-	return pl.active.Load() == 0 || int(pl.light.active.Load()+pl.bulk.active.Load()) <= pl.cpuBudget.workers(now)
+	most := max(1, pl.plane.TableLimit(pl.cpuBudget.workers(now)*workerBytes)/workerBytes)
+	return pl.active.Load() == 0 || int(pl.light.active.Load()+pl.bulk.active.Load()) <= most
 }
 
 // call sets one more worker going, if it may.

@@ -1,12 +1,22 @@
 package repair
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"laneway/internal/bound"
+)
 
 // MaxBytes bounds a Budget. Half of it, which one peer may have, is 20 Gbit/s for 100 ms.
 const MaxBytes = 512 << 20
 
 // Budget counts the bytes that a host keeps for one direction of all its streams.
-type Budget struct{ used atomic.Int64 }
+type Budget struct {
+	// Memory may lower its bound.
+	Memory bound.Memory
+	used   atomic.Int64
+}
+
+func (b *Budget) free() int64 { return int64(b.Memory.Limit(MaxBytes)) - b.used.Load() }
 
 // Used returns that count.
 func (b *Budget) Used() int { return int(b.used.Load()) }
@@ -21,12 +31,12 @@ type Share struct {
 // Fullness returns 0 for an empty Share, and about 1 for one that can take no more.
 func (s *Share) Fullness() float64 {
 	used := s.used.Load()
-	return 2 * float64(used) / float64(max(1, MaxBytes-s.Of.used.Load()+used))
+	return 2 * float64(used) / float64(max(1, s.Of.free()+used))
 }
 
 func (s *Share) take(bytes int) bool {
 	n := int64(bytes)
-	if s.used.Load()+n > MaxBytes-s.Of.used.Load()-n {
+	if s.used.Load()+n > s.Of.free()-n {
 		return false
 	}
 	s.used.Add(n)
