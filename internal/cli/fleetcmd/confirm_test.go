@@ -264,3 +264,42 @@ func TestADemotionByTheNextKeyIsConfirmedWhenItIsRunAgain(t *testing.T) {
 		pc.await("demoted", func() bool { return len(pc.cert().Groups()) == 1 })
 	}
 }
+
+// nextKeyOf returns a lighthouse that has been reinstalled, and the command that signs for its key.
+func (r *rig) nextKeyOf(old *host) (next *host, sign []string) {
+	next, c := r.fromInit(old.cert().Name()), old.cert()
+	r.must("cert", "keygen", "--out-key", next.file("key"), "--out-pub", next.file("pub"))
+	write(r.t, next.file("rekeyed.yml"), "pki: {cert: "+next.file("crt")+", key: "+next.file("key")+"}")
+	return next, []string{
+		"cert", "sign", "--ca-crt", r.file("ca.crt"), "--ca-key", r.file("ca.key"), "--name", c.Name(),
+		"--networks", c.Networks()[0].String(), "--in-pub", next.file("pub"), "--out-crt", next.file("crt"),
+	}
+}
+
+func TestALighthousesNextKeyExcusesOnlyItsOwnStart(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	old := r.lighthouse()
+	r.add("bad")
+	old.stopAndAwait()
+	next, sign := r.nextKeyOf(old)
+	r.must(sign...)
+	other, joined := r.applicant(r.token()), make(chan error)
+	go func() { _, err := other.join(t.Context(), "other"); joined <- err }()
+	r.refuses("until a lighthouse has stored it", "revoke", "bad")
+	wantError(t, <-joined, "until a lighthouse has stored it")
+	next.join(r.token()).start()
+	r.run("revoke", "bad")
+}
+
+func TestTheNextKeyOfABrokenLighthouseIsSignedOnceThatIsOff(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	old := r.lighthouse()
+	eventually(t, func() error { return os.MkdirAll(old.file("state/.fleet.tmp/in-the-way"), 0o700) })
+	_, sign := r.nextKeyOf(old)
+	_, err := laneway(t.Context(), sign...)
+	wantError(t, err, "until a lighthouse has stored policy")
+	old.stopAndAwait()
+	r.must(sign...)
+}

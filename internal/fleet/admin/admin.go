@@ -17,6 +17,8 @@ type Admin struct {
 	Store *store.Store
 	// Now is the clock by which certificates and tokens expire.
 	Now func() time.Time
+
+	successor store.Successor // of the command in hand
 }
 
 // update returns the database's head after f, for AwaitPublished.

@@ -50,7 +50,7 @@ func CheckCaughtUp(tx *store.Tx) error {
 }
 
 // CheckConfirmed fails unless the database has the changes up to head, and would get them back after a restore.
-func CheckConfirmed(tx *store.Tx, head int64) error {
+func CheckConfirmed(tx *store.Tx, head int64, s store.Successor) error {
 	if included, err := tx.Includes(head); err != nil {
 		return err
 	} else if !included {
@@ -62,7 +62,7 @@ func CheckConfirmed(tx *store.Tx, head int64) error {
 	} else if restored {
 		return CheckCaughtUp(tx)
 	}
-	keepers, err := tx.Keepers()
+	keepers, err := tx.KeepersFor(s)
 	if err != nil || keepers.Confirmed() >= head {
 		return err
 	}
@@ -123,7 +123,7 @@ func isDelay(err error) bool {
 // Confirm returns once a restore would not lose the changes up to head.
 func (a Admin) Confirm(ctx context.Context, head int64) error {
 	return a.await(ctx, authorityTime, func(tx *store.Tx) error {
-		err := CheckConfirmed(tx, head)
+		err := CheckConfirmed(tx, head, a.successor)
 		if isDelay(err) {
 			if _, none := running(tx); none != nil {
 				return none
@@ -137,7 +137,7 @@ func (a Admin) Confirm(ctx context.Context, head int64) error {
 // that they have. A ledger does not show that: it is sealed, and may take rows on a disk that has no room for another file.
 func (a Admin) ConfirmPolicy(ctx context.Context, serial uint64) error {
 	return a.await(ctx, authorityTime, func(tx *store.Tx) error {
-		lacking, err := tx.KeepersWithout(serial)
+		lacking, err := tx.KeepersWithout(serial, a.successor)
 		if err != nil || len(lacking) == 0 {
 			return err
 		}
@@ -184,49 +184,29 @@ func (a Admin) Grant(ctx context.Context, f func(*store.Tx) error) (head int64, 
 	if err := a.AwaitSigning(ctx); err != nil {
 		return 0, err
 	}
-	if err := a.await(ctx, keeperTime, checkKeeperOnline); err != nil && !isDelay(err) { // f may need none
+	if err := a.await(ctx, keeperTime, a.checkKeeperOnline); err != nil && !isDelay(err) { // f may need none
 		return 0, err
 	}
 	var put int64
-	var replaced []string
-	head, err = a.update(ctx, func(tx *store.Tx) (err error) {
+	head, err = a.update(ctx, func(tx *store.Tx) error {
 		if err := BeginGrant(tx); err != nil {
 			return err
 		}
 		before := tx.Head()
-		if replaced, err = tx.ReplacedKeepers(f); err == nil {
-			err = tx.WaiveAbsent(replaced)
-		}
+		err := f(tx)
 		if put = tx.LatestPut(); err != nil || tx.Head() == before {
 			return err
 		}
-		return checkKeeperOnline(tx)
+		return a.checkKeeperOnline(tx)
 	})
-	if err == nil && len(replaced) > 0 {
-		err = a.waiveOnceGone(ctx, replaced, put)
-	}
 	if err != nil {
 		return 0, err
 	}
 	return head, a.Confirm(ctx, put)
 }
 
-// waiveOnceGone is for replaced keepers that may have only just stopped, and so count as online for some seconds yet.
-func (a Admin) waiveOnceGone(ctx context.Context, replaced []string, head int64) error {
-	err := a.await(ctx, authorityTime, func(tx *store.Tx) error {
-		if isDelay(checkKeeperOnline(tx)) {
-			return nil
-		}
-		return CheckConfirmed(tx, head)
-	})
-	if err != nil {
-		return err
-	}
-	return a.Store.Update(ctx, func(tx *store.Tx) error { return tx.WaiveAbsent(replaced) })
-}
-
-func checkKeeperOnline(tx *store.Tx) error {
-	absent, err := tx.AbsentKeepers()
+func (a Admin) checkKeeperOnline(tx *store.Tx) error {
+	absent, err := tx.AbsentKeepers(a.successor)
 	if err != nil || len(absent) == 0 {
 		return err
 	}

@@ -98,6 +98,7 @@ func holders(tx *store.Tx, c cert.Certificate, except func(*store.Host) bool) (n
 
 // Assign makes the certificates of "cert sign" those of their key, and returns what the operator should be warned of.
 func (a Admin) Assign(ctx context.Context, certs []cert.Certificate) (warnings []string, err error) {
+	a.successor = store.Successor(store.HostID(certs[0].PublicKey()))
 	prepared, err := a.prepare(ctx, certs)
 	if err != nil {
 		return nil, err

@@ -97,7 +97,7 @@ func (c *census) readLedgers(tx *store.Tx) error {
 	if c.keepers, err = tx.Keepers(); err != nil {
 		return err
 	}
-	c.absent, err = tx.AbsentKeepers()
+	c.absent, err = tx.AbsentKeepers(store.NoSuccessor)
 	return err
 }
 

@@ -16,6 +16,7 @@ import (
 
 // NewToken stores a grant, whose Hash it fills in, and returns the only copy of its secret.
 func (a Admin) NewToken(ctx context.Context, grant *store.Token) (token protocol.Token, err error) {
+	a.successor = store.AnySuccessor  // and a token that is lost admits nobody
 	_, _ = rand.Read(token.Secret[:]) // it never fails
 	grant.Hash = protocol.TokenHash(token.Secret[:])
 	// An authority that has only just been started has yet to say where it listens.

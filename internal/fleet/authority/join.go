@@ -38,7 +38,7 @@ func (a *authority) join(ctx context.Context, from caller, j *protocol.Join) (*p
 		return nil, err
 	}
 	a.confirmed.await(ctx, ledgerWait, func(confirmed int64) bool { return confirmed >= head })
-	if err := a.Store.View(ctx, func(tx *store.Tx) error { return admin.CheckConfirmed(tx, head) }); err != nil {
+	if err := a.Store.View(ctx, func(tx *store.Tx) error { return admin.CheckConfirmed(tx, head, store.Successor(h.ID)) }); err != nil {
 		return nil, err
 	}
 	a.Log.Info("A host has joined", "name", h.Current.Name, "address", h.Current.Addrs[0], "from", from.addr)

@@ -22,7 +22,7 @@ const dropGrace = time.Minute
 
 // dropExpired forgets ephemeral hosts, unless it may be the authority's fault that they have expired.
 func (a *authority) dropExpired(tx *store.Tx, s standing) error {
-	absent, err := tx.AbsentKeepers() // as it is when the authority's network is down
+	absent, err := tx.AbsentKeepers(store.NoSuccessor) // as it is when the authority's network is down
 	if err != nil {
 		return err
 	}

@@ -212,7 +212,7 @@ func (a *authority) addCertificate(ctx context.Context, u *protocol.Update, r *s
 			}
 		}
 		if r.withheld = admin.CheckCaughtUp(tx); r.withheld == nil {
-			r.withheld = admin.CheckConfirmed(tx, r.unconfirmed)
+			r.withheld = admin.CheckConfirmed(tx, r.unconfirmed, store.NoSuccessor)
 		}
 		if r.withheld == nil {
 			u.Certificate = r.host.Certificate

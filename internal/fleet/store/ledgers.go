@@ -111,6 +111,34 @@ func (tx *Tx) Keepers() (Keepers, error) {
 	return slices.DeleteFunc(all, func(k Keeper) bool { return !k.keeps() }), err
 }
 
+// Successor is the ID of the key that a change is for, AnySuccessor, or NoSuccessor. A lighthouse that
+// is being reinstalled with that key could never store the changes that let it start.
+type Successor string
+
+// A token may be for any.
+const NoSuccessor, AnySuccessor Successor = "", "any"
+
+// KeepersFor is Keepers without one that is not online, and at whose address the successor is on record.
+func (tx *Tx) KeepersFor(s Successor) (awaited Keepers, err error) {
+	all, err := tx.Keepers()
+	if err != nil || s == NoSuccessor {
+		return all, err
+	}
+	for _, k := range all {
+		keys, keysErr := tx.HostsAt(k.host.Current.Addrs[0])
+		online, err := tx.online(k.Host)
+		if err := cmp.Or(keysErr, err); err != nil {
+			return nil, err
+		}
+		if online || !slices.ContainsFunc(keys, func(h *Host) bool {
+			return h.ID != k.Host && !h.ShutOut() && (s == Successor(h.ID) || s == AnySuccessor && !h.Witness)
+		}) {
+			awaited = append(awaited, k)
+		}
+	}
+	return awaited, nil
+}
+
 // counts reports whether a keeper's copy is the best that the fleet can have.
 func (all Keepers) counts(k Keeper) bool {
 	return !k.BesideDatabase || !slices.ContainsFunc(all, func(k Keeper) bool { return !k.BesideDatabase })
@@ -150,8 +178,8 @@ func (all Keepers) Lacking(head int64) (names []string) {
 }
 
 // AbsentKeepers names those whose copy would count, if none of them is connected to an authority.
-func (tx *Tx) AbsentKeepers() (names []string, err error) {
-	all, err := tx.Keepers()
+func (tx *Tx) AbsentKeepers(s Successor) (names []string, err error) {
+	all, err := tx.KeepersFor(s)
 	for _, k := range all {
 		if !all.counts(k) {
 			continue
@@ -165,8 +193,8 @@ func (tx *Tx) AbsentKeepers() (names []string, err error) {
 }
 
 // KeepersWithout names them all, unless one has a policy with a serial, or a later one, on its disk.
-func (tx *Tx) KeepersWithout(serial uint64) (names []string, err error) {
-	all, err := tx.Keepers()
+func (tx *Tx) KeepersWithout(serial uint64, s Successor) (names []string, err error) {
+	all, err := tx.KeepersFor(s)
 	for _, k := range all {
 		if r, err := tx.Report(k.Host); err != nil || r != nil && r.Stored && r.Serial >= serial {
 			return nil, err
@@ -179,49 +207,6 @@ func (tx *Tx) KeepersWithout(serial uint64) (names []string, err error) {
 func (tx *Tx) online(host string) (bool, error) {
 	r, err := tx.Report(host)
 	return r != nil && r.Online, err
-}
-
-// ReplacedKeepers runs f, and returns the keepers for whose addresses it records a new key.
-func (tx *Tx) ReplacedKeepers(f func(*Tx) error) (hosts []string, err error) {
-	keepers, err := tx.Keepers()
-	if err != nil {
-		return nil, err
-	}
-	before := make([][]*Host, len(keepers))
-	for i, k := range keepers {
-		if before[i], err = tx.HostsAt(k.host.Current.Addrs[0]); err != nil {
-			return nil, err
-		}
-	}
-	if err := f(tx); err != nil {
-		return nil, err
-	}
-	for i, k := range keepers {
-		after, err := tx.HostsAt(k.host.Current.Addrs[0])
-		if err != nil {
-			return nil, err
-		}
-		if len(after) > len(before[i]) {
-			hosts = append(hosts, k.Host)
-		}
-	}
-	return hosts, nil
-}
-
-// WaiveAbsent gives up those of the ReplacedKeepers that are not online.
-// Such a machine is being reinstalled, and could never store the change that lets it start.
-func (tx *Tx) WaiveAbsent(replaced []string) error {
-	for _, host := range replaced {
-		l, ledgerErr := tx.Ledger(host)
-		online, err := tx.online(host)
-		if l.WaivedAt = 0; !online {
-			l.WaivedAt = tx.head
-		}
-		if err := cmp.Or(ledgerErr, err, tx.PutLedger(l)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // ServerAddr returns that of the database's machine, or the zero Addr if it is reached through no network.
