@@ -36,7 +36,6 @@ No test of these has been tried.
 
 - A tester killed a gateway of a weighted route, and TCP stalled for over 8 s, at 3eac1156 too. There is no script.
 - Under 10% loss, after the route had grown longer, [a narrow path was left in 3.2 s](bugs/overload-passes-for-a-faulty-path.md), in one run of three.
-- [An upgrade as most paths die](bugs/upgrade-as-paths-die-is-late.md) can stall a stream for 4 s. Its test fails by chance.
 
 ## Found by reading
 

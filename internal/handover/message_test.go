@@ -20,7 +20,7 @@ const released = "testdata/version1.gob"
 var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(SendSocket{}, "Card"),
 	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotBefore", "NotAfter", "CertPEM", "Recalled"),
-	cmpopts.IgnoreFields(Lane{}, "Pace"),
+	cmpopts.IgnoreFields(Lane{}, "Pace", "Failing"),
 	cmpopts.IgnoreFields(Tunnel{}, "Suspect"),
 	cmpopts.IgnoreFields(Fragmented{}, "Unsent"),
 	cmpopts.IgnoreFields(Window{}, "Partial", "Arriving"),

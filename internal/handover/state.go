@@ -534,6 +534,8 @@ type Lane struct {
 	Lost uint64
 	// Unanswered is how long ago the path of an idle lane into a NAT was last known to work.
 	Unanswered time.Duration
+	// Failing says that another path was being looked for. A lane with no data out would not find that out again.
+	Failing bool
 
 	// The peer's legs below FirstLeg have ended, unless they are listed. Ended counts their datagrams.
 	FirstLeg int

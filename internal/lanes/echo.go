@@ -21,6 +21,8 @@ type echoes struct {
 	urgent bool
 	// asked says that the peer is missing reports.
 	asked bool
+	// stranded says that the last answers left during a search that had found no path, and so are likely to be lost.
+	stranded bool
 	// A probe that came at lateArrival was read only at readLate, when the peer may have given up on it.
 	lateArrival, readLate mono.Time
 }
@@ -89,5 +91,6 @@ func (r *reporter) takeEchoes(now mono.Time) (answers []wire.Echo, also []plane.
 			return answers, slices.Compact(append(also, p.Route))
 		}
 	}
+	r.echoes.stranded = true
 	return answers, also
 }

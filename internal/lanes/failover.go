@@ -186,13 +186,13 @@ func (f *failover) Allows(lane int, p *path.Path, now mono.Time) bool {
 func (f *failover) act(a path.Action, now mono.Time) {
 	switch a.Kind {
 	case path.Send:
-		f.probe(a.Path, wire.Probe{}, a.Size, now)
-	case path.Seek: // which also repeats what we have heard, in case the peer too is looking for a path
-		report := wire.Report{Sent: int64(now), Echoes: f.echoes.latest(probeEchoes)}
-		if p, ok := f.lanes[0].Received(); ok && now.Sub(f.lanes[0].exchanged) < giveUp { // or the peer would search too, for want of a report
-			report.Progress = []wire.Progress{p}
+		var probe wire.Probe
+		if a.Size > 0 && f.echoes.stranded && f.base().MayHaveFailed(now) { // so this path has answered, and the peer may be waiting for an echo of its own such probe
+			probe.Report = f.recap(wire.MaxEchoes, now)
 		}
-		f.probe(a.Path, wire.Probe{Urgent: a.Urgent, Report: &report}, 0, now)
+		f.probe(a.Path, probe, a.Size, now)
+	case path.Seek:
+		f.probe(a.Path, wire.Probe{Urgent: a.Urgent, Report: f.recap(probeEchoes, now)}, 0, now)
 	case path.SearchBegan:
 		f.lanes[a.Lane].sentAtSearch = f.lanes[a.Lane].Sent().Datagrams
 	case path.Recovered:
@@ -224,6 +224,16 @@ func (f *failover) act(a path.Action, now mono.Time) {
 			f.host.Suspect(f.tunnel, now)
 		}
 	}
+}
+
+// recap returns a report for a probe to carry. It repeats so many echoes, in case the peer too is looking for a path.
+func (f *failover) recap(echoes int, now mono.Time) *wire.Report {
+	report := &wire.Report{Sent: int64(now)}
+	if p, ok := f.lanes[0].Received(); ok && now.Sub(f.lanes[0].exchanged) < giveUp { // or the peer would search too, for want of a report
+		report.Progress = []wire.Progress{p}
+	}
+	report.Echoes = f.echoes.latest(min(echoes, report.Room()-len(report.Progress)))
+	return report
 }
 
 // recovered takes the news that a lane's path works after all. If a probe has got through, what was out

@@ -39,7 +39,7 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session, now mono.Time) {
 	}
 	for i, l := range k.lanes {
 		saved := &s.Lanes[i]
-		saved.Lost = l.lost
+		saved.Lost, saved.Failing = l.lost, l.mayHaveFailed(now)
 		if at := k.keepalives.lapses(l); at != mono.Never {
 			saved.Unanswered = candidates.TrustedLife - at.Sub(now)
 		}
@@ -88,6 +88,9 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 			if l.path.InUse = true; saved.RTT > 0 {
 				l.path.RTT.Sample(saved.RTT)
 				l.path.RTT.Min = cmp.Or(saved.MinRTT, saved.RTT)
+			}
+			if saved.Failing {
+				l.path.MarkPotentiallyFailed()
 			}
 			k.record.Arrived(l.path, 0, 0, l.timed)
 		}

@@ -76,6 +76,8 @@ type legState struct {
 	// settled is how many datagrams are acknowledged or written off, and sentAtSearch how many were out at the last probe.
 	settled, sentAtSearch uint64
 	unacked               sendTimes
+	// disputed is how many had left when the peer last said that it hears nothing.
+	disputed uint64
 	// The round trip is timed from markedAt until the first mark datagrams are reported.
 	mark     uint64
 	markedAt mono.Time
@@ -265,8 +267,10 @@ func (l *lane) progress(p wire.Progress, fullSize int, delay time.Duration, now 
 		l.path.Validate(now)
 	}
 	if uint64(p.Reached) > l.settled { // an exchange that was settled long ago says nothing of the path now
-		l.settled = uint64(p.Reached)
-		l.path.Acked()
+		// Nor does data that left before the peer's complaint, so probes must decide, unless later data will.
+		if l.settled = uint64(p.Reached); sent.Datagrams > l.disputed || !l.path.MayHaveFailed(now) {
+			l.path.Acked()
+		}
 	}
 	l.await(delay, now)
 	return arrived - min(arrived, confirmed)

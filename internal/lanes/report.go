@@ -67,7 +67,7 @@ func (r *reporter) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	r.puncher.urged(now)
 	// The peer hears nothing from us, so the fault may be in our direction, and an exchange is no proof of what arrived.
 	if base := r.lanes[0]; now.Sub(base.path.Answered) > r.pto()+r.delay.allowed() {
-		base.settled = uint64(base.acked)
+		base.settled, base.disputed = uint64(base.acked), base.Sent().Datagrams
 		base.path.MarkPotentiallyFailed()
 	}
 }

@@ -49,6 +49,9 @@ func (m *Manager) probeFailing() mono.Time {
 		}
 		return m.now
 	}
+	if search.Exhausted() && search.spared && m.Urged > search.Last && m.Unanswered() {
+		search.makeUp(patience, m.now)
+	}
 	m.try(m.opened, Action{Kind: Seek}, search.Priority())
 	if m.now >= search.Due(patience) && m.awaitsBudget() {
 		return m.now.Add(firstRoundGap)
@@ -96,6 +99,7 @@ func (m *Manager) failoverRound(lanes []int, round Round, silent bool) {
 	}
 	// Silence on every path is the peer's, and more probes would only add to its load.
 	alive := !m.SilentSince(search.Began) || m.Urged >= search.Began.Add(-m.base().RTT.PTO())
+	search.spared = !alive && m.view.Breadth == Shared
 	if search.Rounds > 1 && !alive || m.view.Breadth >= Sparing {
 		own, round.Others = 1, search.silentWidth(m.view.Breadth)
 		if m.view.Breadth == Shared && m.view.DeadPaths && search.Rounds <= wideRounds {

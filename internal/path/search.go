@@ -16,6 +16,8 @@ type Search struct {
 	lanes int
 	// ahead counts the later rounds whose paths have been tried early, as the round trip is long.
 	ahead int
+	// spared says that the latest round was kept narrow, as the peer had shown no sign of life.
+	spared bool
 }
 
 // Round is what to send now.
@@ -68,6 +70,12 @@ func (s *Search) catchUp(round Round, wide bool, trip time.Duration) Round {
 	}
 	round.Priority = s.Priority()
 	return round
+}
+
+// makeUp has the last wide round sent again, at once. Those after it are too narrow and too far apart to make up for what the peer was spared.
+func (s *Search) makeUp(pto time.Duration, now mono.Time) {
+	s.Rounds, s.ahead, s.spared = wideRounds-1, 0, false
+	s.Last = now.Add(-roundGap(s.Rounds-1, pto))
 }
 
 // Overdue reports whether a few dead paths do not explain it.

@@ -1,9 +1,26 @@
-# Open: a receiver that is upgraded as seven paths of eight die can stall a stream for over 3 s
+# With seven paths of eight dead, a one-way stream could stall for over 3 s, and more often after an upgrade
 
-**Found by** CI, at 024fc0c3: `TestUpgradeAsPathsDie`, seed 850909077, with a stall of 3.9 s.
+**Found by** CI, at 024fc0c3: `TestUpgradeAsPathsDie`, seed 850909077, with a stall of 3.9 s. It then failed 5 runs of 100. Promise B4.
 
-**How it shows.** The new process moved its lane 3.7 s after it took over, and the sender 0.6 s after that.
+**How it was traced.** A model copied the test into the simulation, and read the probes of the slow seeds. The receiver must find a way back before the sender can move, and only the sender's urgent probes make it look.
 
-**How often.** With 50 copies on 16 cores, 3eac1156 failed 11 of 200, at 3.0 to 3.5 s. The same run of 024fc0c3 was cut short, after three failures of up to 4.2 s. So it is older than the latest fixes, but they may have made it worse.
+| Cause | Fix | Test |
+|---|---|---|
+| The receiver took a report of a ping that it had sent long before as proof of its path, and ended its search. An upgrade forgets what has been reported, so it made that certain | If nothing has been sent since the peer said that it hears nothing, only probes clear the path | `TestSenderMovesAsSoonAsItsReceiverHasAWayBack` |
+| The receiver answered the sender's full-size probe before it had a path. The sender then waited up to 1.3 s for its next round | The receiver's own full-size probe repeats those echoes. No datagram is added | The same |
+| A silent peer is tried on 42 ports. If it was heard only after those, the rounds stayed narrow and 1.3 s apart | The last wide round is then sent at once, in full | `TestSenderTriesMorePortsOnceItsSilentPeerIsHeard` |
+| An upgrade forgot a search, and a lane with no data out began no other | It is handed over | `TestUpgradedReceiverGoesOnWithItsSearch` |
 
-**Not traced,** and no fix has been tried. The test is unchanged, so it can fail CI.
+| Simulated | Seeds | Over 3 s | Longest |
+|---|---|---|---|
+| Before | 2,000 | 169 | over 6 s |
+| Before, with no second upgrade | 3,000 | 111 | over 6 s |
+| The first fix | 3,000 | 11 | 6.0 s |
+| The first three | 6,000 | 1 | 3.4 s |
+| All | 6,000 | 0 | 1.9 s |
+
+**Failed attempt.** At first no report of older data cleared the path, even with later data out. An overloaded server's clients then moved for nothing, and `TestOverloadedServerIsNoFault` failed on 5 seeds of 16.
+
+**Wrong guess.** That one of the latest changes to the search had caused it.
+
+**What is left.** A 0.2.0 receiver still ends its search too soon. By arithmetic, both hosts miss with all of their 42 ports about once in 70,000 faults.
