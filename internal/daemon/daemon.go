@@ -159,6 +159,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 	go p.saveCloses(ctx)
 	go p.saveHistory(ctx)
 	go p.storeNames(ctx)
+	go p.weighNames(ctx)
 	group.Go(func() error { p.answerNames(ctx); return nil })
 	for range p.control.workers {
 		group.Go(func() error { p.control.work(ctx); return nil })

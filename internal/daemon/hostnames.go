@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
@@ -110,6 +111,21 @@ func (p *parts) lookUp(ctx context.Context, name string, lighthouses []netip.Add
 		return netip.Addr{}, fmt.Errorf("the lighthouse %s does not answer: run 'laneway doctor'", awaited[0])
 	default:
 		return netip.Addr{}, errors.New("no lighthouse answers for names, as Nebula's do not: try its overlay address")
+	}
+}
+
+// weighNames tells a lighthouse's names which of their rival hosts have stopped answering, until ctx ends.
+func (p *parts) weighNames(ctx context.Context) {
+	for tick := time.Tick(sweepPeriod); ; {
+		select {
+		case <-tick:
+			p.dns.WeighRivals(func(peer *pki.Peer) (silent bool, err error) {
+				err = p.control.call(ctx, func(mono.Time) { silent = p.mesh.IsSilent(peer.Addrs[0]) })
+				return silent, err
+			})
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

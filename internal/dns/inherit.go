@@ -10,18 +10,15 @@ import (
 	"laneway/internal/config"
 	"laneway/internal/handover"
 	"laneway/internal/mono"
-	"laneway/internal/pki"
 )
 
 // Save lists the names for the process that replaces this one, as if every host had left by now.
-// The certificates of connected hosts go with their tunnels.
 func (s *Server) Save(now mono.Time) []handover.Name {
-	departed, connected, _ := s.zone.save(now)
+	departed, connected := s.zone.save(now)
 	return append(departed, connected...)
 }
 
-// save also returns the peer of each connected name.
-func (z *zone) save(now mono.Time) (departed, connected []handover.Name, peers []*pki.Peer) {
+func (z *zone) save(now mono.Time) (departed, connected []handover.Name) {
 	z.mu.RLock()
 	defer z.mu.RUnlock()
 	for e := z.departed.Front(); e != nil; e = e.Next() {
@@ -31,15 +28,18 @@ func (z *zone) save(now mono.Time) (departed, connected []handover.Name, peers [
 	for _, holders := range z.names {
 		for _, r := range holders {
 			if r.connected() {
-				connected, peers = append(connected, r.save(nameLifetime)), append(peers, r.peer)
+				connected = append(connected, r.save(nameLifetime))
 			}
 		}
 	}
-	return departed, connected, peers
+	return departed, connected
 }
 
 func (r *record) save(left time.Duration) handover.Name {
-	return handover.Name{Name: r.name, Addrs: r.addrs, Left: left, Fingerprint: r.fingerprint, NotBefore: r.notBefore, NotAfter: r.notAfter, CertPEM: r.certPEM, Recalled: r.recalled}
+	return handover.Name{
+		Name: r.name, Addrs: r.addrs, Left: left, Fingerprint: r.fingerprint, NotBefore: r.notBefore, NotAfter: r.notAfter, CertPEM: r.certPEM,
+		Recalled: r.recalled, Awaited: r.presence == answering || r.presence == awaited,
+	}
 }
 
 // Learning returns for how much longer a name that is not known gets SERVFAIL.
@@ -72,6 +72,9 @@ func (s *Server) Inherit(saved []handover.Name, now mono.Time) {
 			}
 		}
 		r := &record{name: n.Name, fingerprint: n.Fingerprint, notBefore: n.NotBefore, notAfter: n.NotAfter, certPEM: n.CertPEM, recalled: n.Recalled}
+		if n.Awaited {
+			r.presence = awaited
+		}
 		z.add(r)
 		z.setAddrs(r, n.Addrs)
 		z.expireAt(r, now.Add(n.Left))

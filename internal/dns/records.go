@@ -21,6 +21,18 @@ const (
 	maxDeparted  = 1 << 17
 )
 
+// presence is how likely a host is to be running, least first.
+type presence int
+
+const (
+	gone presence = iota
+	// awaited was answering when the last process ended, and no host with its name has connected since.
+	awaited
+	// silent has a tunnel, but leaves tests unanswered.
+	silent
+	answering
+)
+
 // record is one host's claim to a name and to some addresses. Others may claim the same.
 type record struct {
 	name  string       // empty if DNS cannot carry it
@@ -30,19 +42,21 @@ type record struct {
 	notBefore, notAfter int64
 	// recalled says that the host has not connected since the lighthouse started, so it may have another certificate by now.
 	recalled bool
-	// peer is set while the host is connected, and the rest once it has left. 0.2.0 hands over no certPEM.
-	peer    *pki.Peer
+	presence presence
+	// certPEM is nil only for a host that 0.2.0 has handed over.
 	certPEM []byte
+	// peer is set while the host is connected, and the rest once it has left.
+	peer    *pki.Peer
 	expires mono.Time
 	place   *list.Element
 }
 
 func (r *record) connected() bool { return r.peer != nil }
 
-// outranks prefers a connected host, and then the newer certificate.
+// outranks prefers the host that is likelier to be running, and then the newer certificate.
 func (r *record) outranks(other *record) bool {
-	if r.connected() != other.connected() {
-		return r.connected()
+	if r.presence != other.presence {
+		return r.presence > other.presence
 	}
 	return r.notBefore > other.notBefore
 }
@@ -65,11 +79,7 @@ func (r *record) trustedBy(id *pki.Identity) bool {
 
 // hasKeyOf reports whether peer is the machine that made the claim, and not one that has replaced it.
 func (r *record) hasKeyOf(peer *pki.Peer) bool {
-	text := r.certPEM
-	if r.connected() {
-		text = pemOf(r.peer)
-	}
-	c, _, err := cert.UnmarshalCertificateFromPEM(text)
+	c, _, err := cert.UnmarshalCertificateFromPEM(r.certPEM)
 	return err == nil && bytes.Equal(c.PublicKey(), peer.Cert.PublicKey())
 }
 
@@ -155,7 +165,43 @@ func (z *zone) up(peer *pki.Peer, now mono.Time) {
 	}
 	z.setAddrs(r, addrs)
 	r.fingerprint, r.notBefore, r.notAfter = peer.Fingerprint, peer.Cert.NotBefore().Unix(), peer.Cert.NotAfter().Unix()
-	r.peer, r.certPEM, r.place, r.recalled = peer, nil, nil, false
+	r.peer, r.certPEM, r.place, r.recalled, r.presence = peer, []byte(pki.EncodeCerts(peer.Cert)), nil, false, answering
+	for _, other := range z.rivalsFor(name) {
+		if other.presence == awaited {
+			other.presence = gone
+		}
+	}
+}
+
+// rivalsFor returns the records of a name if it has several.
+func (z *zone) rivalsFor(name string) []*record {
+	if _, shared := z.shared[name]; shared {
+		return z.names[name]
+	}
+	return nil
+}
+
+// rivals returns the connected hosts whose name another has too.
+func (z *zone) rivals() (peers []*pki.Peer) {
+	z.mu.RLock()
+	defer z.mu.RUnlock()
+	for name := range z.shared {
+		for _, r := range z.names[name] {
+			if r.connected() {
+				peers = append(peers, r.peer)
+			}
+		}
+	}
+	return peers
+}
+
+func (z *zone) setPresence(peer *pki.Peer, p presence) {
+	z.mu.Lock()
+	defer z.mu.Unlock()
+	if r := z.hostAt(peer.Addrs[0]); r != nil && r.connected() && r.presence != p {
+		r.presence = p
+		z.changes++
+	}
 }
 
 // vacantRecord returns one of a name with no addresses. Two machines that take turns at one address so add no more than two.
@@ -169,7 +215,9 @@ func (z *zone) vacantRecord(name string) *record {
 }
 
 func (z *zone) add(r *record) {
-	z.names.add(r.name, r)
+	if z.names.add(r.name, r); len(z.names[r.name]) > 1 && r.name != "" {
+		z.shared[r.name] = struct{}{}
+	}
 	z.countUnderParents(r.name, 1)
 }
 
@@ -202,15 +250,10 @@ func (z *zone) down(peer *pki.Peer, now mono.Time) {
 
 func (z *zone) depart(r *record, now mono.Time) {
 	if r.connected() {
-		r.peer, r.certPEM = nil, pemOf(r.peer)
+		r.peer, r.presence = nil, gone
 		z.expireAt(r, now.Add(nameLifetime))
 		z.changes++
 	}
-}
-
-func pemOf(peer *pki.Peer) []byte {
-	text, _ := peer.Cert.MarshalPEM() // its fingerprint was taken from the same encoding
-	return text
 }
 
 // end keeps the record, by which a lighthouse that is still learning knows that the name has gone.
@@ -253,6 +296,8 @@ func (z *zone) sweep(now mono.Time) {
 func (z *zone) dropOldest() {
 	r := z.departed.Remove(z.departed.Front()).(*record)
 	z.setAddrs(r, nil)
-	z.names.remove(r.name, r)
+	if z.names.remove(r.name, r); len(z.names[r.name]) < 2 {
+		delete(z.shared, r.name)
+	}
 	z.countUnderParents(r.name, -1)
 }

@@ -179,6 +179,21 @@ func (s *Server) PeerUp(peer *pki.Peer) { s.zone.up(peer, mono.Now()) }
 // PeerDown withdraws a peer's certificate. Its name goes on resolving for a week.
 func (s *Server) PeerDown(peer *pki.Peer) { s.zone.down(peer, mono.Now()) }
 
+// WeighRivals asks of each connected host that shares its name whether it has stopped answering. One that has gives way to the others.
+// An error leaves the rest as they were.
+func (s *Server) WeighRivals(isSilent func(*pki.Peer) (bool, error)) {
+	for _, peer := range s.zone.rivals() {
+		switch is, err := isSilent(peer); {
+		case err != nil:
+			return
+		case is:
+			s.zone.setPresence(peer, silent)
+		default:
+			s.zone.setPresence(peer, answering)
+		}
+	}
+}
+
 // Sweep forgets the names of hosts that left long ago.
 func (s *Server) Sweep(now mono.Time) { s.zone.sweep(now) }
 

@@ -64,10 +64,7 @@ func (s *Server) Store(dir statedir.Dir) int {
 	if changes == s.stored || dir == statedir.None {
 		return 0
 	}
-	departed, connected, peers := s.zone.save(mono.Now())
-	for i, peer := range peers {
-		connected[i].CertPEM = pemOf(peer)
-	}
+	departed, connected := s.zone.save(mono.Now())
 	data, err := json.Marshal(stored{time.Now(), departed, connected})
 	if err == nil {
 		err = dir.Write(namesFile, data)

@@ -31,8 +31,9 @@ type zone struct {
 	// The caller's tunnels bound the records that are not in departed.
 	names     claims[string]
 	addrs     claims[netip.Addr]
-	parents   map[string]int // how many records have a name below each
-	departed  list.List      // of *record, first to expire in front
+	shared    map[string]struct{} // the names that have several records
+	parents   map[string]int      // how many records have a name below each
+	departed  list.List           // of *record, first to expire in front
 	overflows bound.Counts
 	changes   uint64
 	// learnsUntil is when every running host should have connected.
@@ -44,6 +45,7 @@ func (z *zone) setSelf(id *pki.Identity, suffix string) {
 	defer z.mu.Unlock()
 	if z.self == nil {
 		z.names, z.addrs, z.parents = claims[string]{}, claims[netip.Addr]{}, map[string]int{}
+		z.shared = map[string]struct{}{}
 	} else if z.self.Trust().BlocklistDigest != id.Trust().BlocklistDigest {
 		z.endBlocked(id, mono.Now())
 	}

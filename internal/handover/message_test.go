@@ -19,12 +19,12 @@ const released = "testdata/version1.gob"
 
 var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(SendSocket{}, "Card"),
-	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotBefore", "NotAfter", "CertPEM", "Recalled"),
+	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotBefore", "NotAfter", "CertPEM", "Recalled", "Awaited"),
 	cmpopts.IgnoreFields(Lane{}, "Pace", "Failing"),
 	cmpopts.IgnoreFields(Tunnel{}, "Suspect"),
 	cmpopts.IgnoreFields(Fragmented{}, "Unsent"),
 	cmpopts.IgnoreFields(Window{}, "Partial", "Arriving"),
-	cmpopts.IgnoreFields(State{}, "Closes", "FirstCalls", "LastWays", "LearnsNames", "NATSessions", "Departed", "Stranded"),
+	cmpopts.IgnoreFields(State{}, "Closes", "FirstCalls", "LastWays", "LearnsNames", "NATSessions", "Departed", "LateSenders", "Stranded"),
 	cmpopts.IgnoreFields(Order{}, "Streams", "Channels", "HeldFrames", "Strayed"),
 	cmpopts.IgnoreFields(Setup{}, "Blocklists", "Paths", "Fleet", "History", "ConnTable"),
 	cmpopts.IgnoreFields(Call{}, "CallBack", "Control", "Data"),

@@ -74,6 +74,8 @@ type State struct {
 	Conntrack []Conn
 	// Departed are the peers that have no tunnel, but may still have flows.
 	Departed []Departed
+	// LateSenders are oldest first.
+	LateSenders []LateSender
 	// Served are the names that a lighthouse answers for, first to expire in front. Resolved are the last answers for those in the config.
 	Served, Resolved []Name
 	// LearnsNames is for how much longer Served may lack hosts that are running.
@@ -150,12 +152,22 @@ type Name struct {
 	Name  string
 	Addrs []netip.Addr
 	Left  time.Duration
-	// A served name has these of its certificate. The times are in Unix seconds, or 0. CertPEM is for a host that has left.
+	// A served name has these of its certificate. The times are in Unix seconds, or 0.
 	Fingerprint         string
 	NotBefore, NotAfter int64
 	CertPEM             []byte
 	// Recalled says that it is known only from the state directory.
 	Recalled bool
+	// Awaited says that its host was running, as far as is known.
+	Awaited bool
+}
+
+// LateSender is a peer whose tunnel has just ended, so that a program may still ask who sent its packets.
+type LateSender struct {
+	CertPEM string
+	Addrs   []netip.Addr
+	// Age is how long ago the tunnel ended.
+	Age time.Duration
 }
 
 // Waiting is the packets for one overlay address, in order, each with its virtio header.

@@ -220,6 +220,7 @@ func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error
 
 // Close tells every peer that its tunnels are ending, and gives up every handshake.
 func (m *Mesh) Close(now mono.Time) {
+	m.peerChanged = nil // it is this host that leaves
 	// Relayed tunnels go first, while their relay tunnels can still carry the message.
 	for _, relayed := range []bool{true, false} {
 		for _, t := range m.table.All() {

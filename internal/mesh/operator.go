@@ -57,6 +57,12 @@ func (m *Mesh) Peer(addr netip.Addr, now mono.Time) (PeerStatus, bool) {
 	return PeerStatus{}, false
 }
 
+// IsSilent is the Suspect of Peer, or false if there is no tunnel.
+func (m *Mesh) IsSilent(addr netip.Addr) bool {
+	t := m.table.Primary(addr)
+	return t != nil && suspect(t)
+}
+
 func (m *Mesh) status(t *hostmap.Tunnel, now mono.Time) PeerStatus {
 	path := t.Path()
 	s := PeerStatus{

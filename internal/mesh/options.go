@@ -39,7 +39,7 @@ type Options struct {
 	Jobs  int
 
 	// PeerChanged, if set, is told when a peer gets its first confirmed tunnel or
-	// a new certificate (up), and when it loses its last tunnel.
+	// a new certificate (up), and when it loses its last tunnel, unless by Close.
 	PeerChanged func(peer *pki.Peer, up bool)
 	// Resolve, if set, is told of each name that should be looked up again. It must not wait.
 	Resolve func(name string)
