@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
@@ -123,6 +124,11 @@ func TestCtlRefusesTheSocketOfAnotherDaemon(t *testing.T) {
 	check(t, err)
 	_, err = first.Host.Run(t.Context(), first.Binary(), "ctl", "-config", second.ConfigPath(), "reload")
 	wantOutput(t, fmt.Sprint(err), "has another certificate")
+
+	check(t, first.Recertify(lab.CertOptions{Name: "renamed"}))
+	_, err = first.Host.Run(t.Context(), first.Binary(), "ctl", "-config", first.ConfigPath(), "reload")
+	check(t, err)
+	first.awaitCtl("identity", "renamed")
 }
 
 func TestAnAddressThatTwoHostsUseHasNoIdentity(t *testing.T) {
@@ -147,7 +153,13 @@ func TestAnAddressThatTwoHostsUseHasNoIdentity(t *testing.T) {
 		}
 		return nil
 	})
+	lastSent := time.Now()
+	guest.reach(server, patience)
 	check(t, guest.Stop())
 	admin.reach(server, patience)
+	server.upgrade()
+	if out, err := server.ctl(question); err == nil && time.Since(lastSent) < 5*time.Second {
+		t.Errorf("after an upgrade, and within 5 s of the guest's last packet, the answer is %q", out)
+	}
 	server.awaitCtl(question, "name: "+admin.Host.Name)
 }

@@ -108,7 +108,7 @@ func ctlSocket(ctx context.Context, configPath string) (string, error) {
 	return path, nil
 }
 
-// checkDaemon refuses a socket that another overlay's daemon has taken first. A new key or a new name may be waiting for its reload.
+// checkDaemon refuses a socket that another overlay's daemon has taken first. A new key, name or CA may be waiting for its reload.
 func checkDaemon(ctx context.Context, socket string, own []cert.Certificate) error {
 	text, err := nebulaapi.Run(ctx, socket, "identity", []string{"-pem"})
 	if err != nil {
@@ -120,7 +120,8 @@ func checkDaemon(ctx context.Context, socket string, own []cert.Certificate) err
 	}
 	running := certs[0]
 	if !slices.ContainsFunc(own, func(c cert.Certificate) bool {
-		return slices.Equal(c.Networks(), running.Networks()) && (c.Name() == running.Name() || bytes.Equal(c.PublicKey(), running.PublicKey()))
+		return slices.Equal(c.Networks(), running.Networks()) &&
+			(c.Issuer() == running.Issuer() || c.Name() == running.Name() || bytes.Equal(c.PublicKey(), running.PublicKey()))
 	}) {
 		return fmt.Errorf("%s belongs to %q at %v, which has another certificate: give each daemon its own local_api.control.socket, or pass -socket", socket, running.Name(), running.Networks())
 	}

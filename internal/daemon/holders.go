@@ -8,6 +8,7 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/handover"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
@@ -20,19 +21,36 @@ const askTime = 5 * time.Second
 type lateSenders []lateSender
 
 type lateSender struct {
-	peer  *pki.Peer
+	cert  cert.Certificate
+	addrs []netip.Addr
 	ended mono.Time
 }
 
 func (l *lateSenders) add(last mesh.PeerStatus, now mono.Time) {
 	if l.expire(now); last.Activity.RxPackets > 0 && now.Sub(last.Activity.DataHeard) < askTime {
-		*l = append(*l, lateSender{last.Peer, now})
+		*l = append(*l, lateSender{last.Peer.Cert, last.Peer.Addrs, now})
 	}
 }
 
 func (l *lateSenders) expire(now mono.Time) {
 	for len(*l) > 0 && now.Sub((*l)[0].ended) >= askTime {
 		(*l)[0], *l = lateSender{}, (*l)[1:]
+	}
+}
+
+func (l *lateSenders) save(now mono.Time) (saved []handover.LateSender) {
+	l.expire(now)
+	for _, late := range *l {
+		saved = append(saved, handover.LateSender{CertPEM: pki.EncodeCerts(late.cert), Addrs: late.addrs, Age: now.Sub(late.ended)})
+	}
+	return saved
+}
+
+func (l *lateSenders) inherit(saved []handover.LateSender, now mono.Time) {
+	for _, late := range saved {
+		if certs, err := pki.ParseCerts([]byte(late.CertPEM)); err == nil {
+			*l = append(*l, lateSender{certs[0], late.Addrs, now.Add(-late.Age)})
+		}
 	}
 }
 
@@ -44,8 +62,8 @@ func (h nebulaHost) Senders(ctx context.Context, addr netip.Addr) (all []cert.Ce
 		}
 		p.lateSenders.expire(now)
 		for _, late := range p.lateSenders {
-			if slices.Contains(late.peer.Addrs, addr) {
-				all = append(all, late.peer.Cert)
+			if slices.Contains(late.addrs, addr) {
+				all = append(all, late.cert)
 			}
 		}
 	})

@@ -156,7 +156,7 @@ func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 	changed := make(chan []handover.Conn)
 	go func() { changed <- stopped.firewall.SaveChanges(mono.Now()) }()
 	state := stopped.mesh.Save(mono.Now())
-	state.Served = stopped.dns.Save(mono.Now())
+	state.Served, state.LateSenders = stopped.dns.Save(mono.Now()), stopped.lateSenders.save(mono.Now())
 	state.Conntrack = <-changed
 	state.LearnsNames, state.Departed = stopped.dns.Learning(mono.Now()), stopped.firewall.SaveDeparted(mono.Now())
 	peers := state.NumPeers()
@@ -270,6 +270,7 @@ func (p *parts) inherit(state *handover.State, peers iter.Seq[*handover.Peer]) e
 		handover.InParts(state.Conntrack, func(part []handover.Conn) { p.firewall.Inherit(part, mono.Now()) })
 	})
 	p.firewall.InheritDeparted(state.Departed, mono.Now())
+	p.lateSenders.inherit(state.LateSenders, mono.Now())
 	p.dns.Inherit(state.Served, mono.Now())
 	p.dns.LearnFor(state.LearnsNames, mono.Now())
 	if err := p.heir.Inherit(state, peers, mono.Now()); err != nil {

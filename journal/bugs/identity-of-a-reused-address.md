@@ -12,4 +12,6 @@
 
 **Cost.** A replacement host has no identity for some seconds. Each question walks the table of peers. A program that asks over 5 s after a packet came can still be told of a later holder.
 
+**After an upgrade.** A later tester's `t-clients-upgrade-forgets-the-last-holder` showed that the tunnels of the last 5 s were forgotten then. They are now handed over. The check of handed-over fields does not cover the daemon's own.
+
 **Test.** `TestAnAddressThatTwoHostsUseHasNoIdentity`.
