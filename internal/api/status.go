@@ -86,7 +86,7 @@ type Host struct {
 	AuthoritiesIssued time.Time `json:"authorities_issued"`
 	// IssuerEnd is when the CA of this host's certificate expires, or zero if pki.ca lacks it.
 	IssuerEnd time.Time `json:"issuer_end,omitzero"`
-	// The digests are equal on hosts that have the same blocklist, and the same CAs. In a fleet, only its blocklist counts.
+	// The digests are equal on hosts that have the same blocklist, and the same CAs. In a fleet, only its own count, here and in AuthoritiesIssued.
 	BlocklistDigest   string `json:"blocklist_digest"`
 	AuthoritiesDigest string `json:"authorities_digest"`
 	BlocklistEntries  int    `json:"blocklist_entries"`

@@ -104,11 +104,17 @@ func (m *membership) apply(cfg *config.Config, material pki.Material) (*config.C
 	return m.state.Apply(cfg, material)
 }
 
-// trust is for comparing hosts. A member's own blocklist is left out, since no push would make that like the others'. m may be nil.
+// comparedCAs is for comparing hosts. A member's own CAs are left out, since no push would make those like the others'. m may be nil.
+func (m *membership) comparedCAs(id *pki.Identity) []cert.Certificate {
+	return slices.DeleteFunc(id.CAs(), func(ca cert.Certificate) bool { return m != nil && !pki.Among(m.state.Policy.Trusted, ca) })
+}
+
+// trust likewise leaves out a member's own CAs and blocklist.
 func (m *membership) trust(id *pki.Identity) pki.Trust {
 	t := id.Trust()
 	if m != nil {
 		t.BlocklistDigest, t.BlocklistEntries = m.state.Policy.BlocklistDigest, len(m.state.Policy.Blocklist)
+		t.AuthoritiesDigest = pki.DigestCAs(m.comparedCAs(id))
 	}
 	return t
 }

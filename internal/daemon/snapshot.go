@@ -140,9 +140,11 @@ func describeIdentity(id *pki.Identity, m *membership) api.Host {
 		BlocklistDigest: trust.BlocklistDigest, BlocklistEntries: trust.BlocklistEntries, AuthoritiesDigest: trust.AuthoritiesDigest,
 	}
 	var starts int64
-	for i, ca := range id.CAs() {
+	for i, ca := range m.comparedCAs(id) {
 		starts += ca.NotBefore().Unix()
 		h.AuthoritiesIssued = time.Unix(starts/int64(i+1), 0)
+	}
+	for _, ca := range id.CAs() {
 		if ca.NotAfter().After(h.AuthoritiesEnd) {
 			h.AuthoritiesEnd = ca.NotAfter()
 		}

@@ -105,6 +105,15 @@ func Digest(fingerprints []string) string {
 	return hex.EncodeToString(sum.Sum(nil)[:8])
 }
 
+// DigestCAs returns the Digest of CAs that are in the order of Identity.CAs.
+func DigestCAs(cas []cert.Certificate) string {
+	var fingerprints []string
+	for _, ca := range cas {
+		fingerprints = append(fingerprints, Fingerprint(ca))
+	}
+	return Digest(fingerprints)
+}
+
 func summarise(pool *cert.CAPool, blocklist []string) Trust {
 	blocklist = slices.Compact(slices.Sorted(slices.Values(blocklist)))
 	return Trust{Digest(blocklist), Digest(slices.Sorted(maps.Keys(pool.CAs))), len(blocklist)}
