@@ -10,6 +10,6 @@
 
 **Tried or considered.** An expulsion would also refuse an unrecorded certificate that is within the grant, and may be the one in use. With no time in the entry, a peer with an old policy would refuse every later promotion.
 
-**Cost.** About 80 bytes of a policy for each such machine, up to 1,000, and a new policy for each change of groups. Our certificates are backdated by five minutes. So a host that gains a group within that time of its last change is refused by a peer until that has the new policy. A database that is restored without any ledger does not get these entries back from the hosts. Nebula and 0.2.0 hosts [know only fingerprints](revoked-host-returns-off-record.md).
+**Cost.** About 80 bytes of a policy for each such machine, up to 1,000, and a new policy for each change of groups. Our certificates are backdated by five minutes. So a host that gains a group within that time of its last change is refused by a peer until that has the new policy. Nebula and 0.2.0 hosts [know only fingerprints](revoked-host-returns-off-record.md).
 
 **Test.** `TestADemotionCoversCertificatesThatAreNotOnRecord`.

@@ -11,6 +11,10 @@ A host also took, by gossip, an old database's policy that lacked a revoked mach
 **Fix.** They go into the hosts' rows. What concerns a machine with no row is kept as hearsay, which later policies repeat, and which moves into a row once there is one.
 A policy says when each other CA was added, so a host can tell one that is trusted again from one whose drop was lost.
 
-**Not done.** A host does not check gossip for lost grants: it cannot tell one from a machine that a blocklist has revoked since. It keeps the fingerprints, and the authority gets the grant from any host that still has it.
+**Grants that gossip lacks.** A host that could not reach the authority lost a grant with the old database's next policy, if the demotion had blocked no certificate on record. It now keeps such grants until the authority confirms its policy.
+The authority gets them from the ledgers, or any host that still has the earlier policy.
 
-**Tests.** `TestTrustDatabaseUndoesNoDemotionThatAHostKnowsOf`, `TestTrustDatabaseKeepsOutTheCertificatesThatAreNotOnRecord`, `TestAPolicyFromAnOldDatabaseOnlyRevokesUntilTheAuthorityHasSeenTheHosts`.
+Refusing that policy was not chosen. A host cannot tell a lost grant from one of a machine that a blocklist has revoked since, and it would [stop gossip after a rollback](authority-rollback-stops-gossip.md).
+The cost: until it reaches the authority, a host refuses such a machine's replacement if that has its name and address, and was given the lost group within 5 minutes.
+
+**Tests.** `TestGossipUndoesNoDemotion`, `TestTrustDatabaseUndoesNoDemotionThatAHostKnowsOf`, `TestTrustDatabaseKeepsOutTheCertificatesThatAreNotOnRecord`, `TestAPolicyFromAnOldDatabaseOnlyRevokesUntilTheAuthorityHasSeenTheHosts`.

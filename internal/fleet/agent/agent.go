@@ -175,6 +175,7 @@ func (a *Agent) take(ctx context.Context, u *protocol.Update, known *policy.Sign
 				if err := checkFollows(before.Policy, next.Policy, time.Now()); err != nil {
 					return err
 				}
+				next = next.keepingGrantsOf(before.Policy)
 			}
 			return enforce(next)
 		}

@@ -13,6 +13,7 @@ import (
 	"laneway/internal/fleet/policy/policytest"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/pki"
+	"laneway/internal/pki/pkitest"
 )
 
 func TestAPolicyFromAnOldDatabaseOnlyRevokesUntilTheAuthorityHasSeenTheHosts(t *testing.T) {
@@ -71,6 +72,46 @@ func TestAPolicyThatStillRevokesAKeyNeedNotExpelItsMachine(t *testing.T) {
 		next.Revocations.Keys = revoked[:policy.KeyPrefixLen]
 		if err := checkFollows(inForce, next, time.Now()); (err == nil) != bytes.Equal(revoked, key) {
 			t.Errorf("a policy that revokes %x gives %v", revoked, err)
+		}
+	}
+}
+
+func TestGossipUndoesNoDemotion(t *testing.T) {
+	fleet, c := policytest.New(), pkitest.NewCA("ca").Peer(pkitest.Host{Name: "web", Networks: []string{"10.0.0.2/24"}, Groups: []string{"admin"}}).Cert
+	grant := func(after int64, groups ...string) policy.Grants {
+		return policy.Grants{c.Networks()[0].Addr(): {{Name: "web", Groups: groups, At: c.NotBefore().Unix() + after}}}
+	}
+	sign := func(serial uint64, p policy.Policy) *policy.Signed {
+		p.CAs, p.Lineage = pki.EncodeCerts(fleet.CA.Cert), []string{c.Issuer()}
+		signed, err := policy.Sign(p, serial, fleet.Key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return signed
+	}
+	for name, last := range map[string]struct {
+		policy.Policy
+		refused bool
+	}{
+		"no grant":       {policy.Policy{}, true},
+		"an earlier one": {policy.Policy{Grants: grant(1, "admin")}, true},
+		"a later one":    {policy.Policy{Grants: grant(3, "admin")}, false},
+		"a sound key":    {policy.Policy{Successors: []string{hex.EncodeToString(c.PublicKey())}}, false},
+	} {
+		joined := joinedUnder(t, sign(1, policy.Policy{}))
+		d := &fakeDaemon{state: joined}
+		a := New(Options{Daemon: d, Gate: new(Gate), Log: slog.New(slog.DiscardHandler)})
+		for i, p := range []policy.Policy{{Grants: grant(2)}, {}, last.Policy} {
+			if _, err := a.take(t.Context(), &protocol.Update{Policy: sign(uint64(2+i), p).Bytes}, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		stored, err := Decode(d.state.Encode())
+		if err != nil || d.state.Expels(c) != last.refused || joined.Keep(stored).Expels(c) != last.refused {
+			t.Fatalf("after a policy with %s, the certificate is refused: %t, or that is not stored: %v", name, d.state.Expels(c), err)
+		}
+		if a.dropKeptGrants(t.Context()); d.state.Expels(c) {
+			t.Errorf("with %s, the refusal outlasts the authority's word", name)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"slices"
 
 	"github.com/slackhq/nebula/cert"
@@ -17,7 +18,14 @@ func (s *State) Revoked() []string { return slices.Concat(s.kept, s.Policy.Block
 // Expels is for pki.Material.
 func (s *State) Expels(c cert.Certificate) bool {
 	p := s.newerRefused()
-	return s.Policy.ExpelsDespite(c, s.directedGrants) || p != nil && p.ExpelsDespite(c, s.directedGrants)
+	return s.Policy.ExpelsDespite(c, s.directedGrants) || p != nil && p.ExpelsDespite(c, s.directedGrants) || s.Policy.HasLost(c, s.keptGrants, s.directedGrants)
+}
+
+// keepingGrantsOf is for a state whose policy has replaced one that the authority has not seen.
+func (s *State) keepingGrantsOf(replaced *policy.Signed) *State {
+	next := *s
+	next.keptGrants = s.Policy.Grants.Missing(s.keptGrants, replaced.Grants)
+	return &next
 }
 
 // newerRefused returns nil once the policy in force has caught up.
@@ -69,4 +77,14 @@ func (s *State) withPolicy(p *policy.Signed) *State {
 	next := *s
 	next.Policy, next.kept = p, nil
 	return next.revoking(s.Revoked())
+}
+
+func (a *Agent) dropKeptGrants(ctx context.Context) {
+	if state, _, _ := a.Daemon.InForce(); len(state.keptGrants) > 0 {
+		a.amend(ctx, func(now *State) *State {
+			next := *now
+			next.keptGrants = nil
+			return &next
+		})
+	}
 }

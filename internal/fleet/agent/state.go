@@ -29,6 +29,9 @@ type State struct {
 	// kept has what other policies have blocked and this one does not, oldest first. A revocation is never undone, and
 	// a host cannot tell an entry that has expired from one that a restored database has lost.
 	kept []string
+	// keptGrants are those that gossip's policies have lacked since the authority last confirmed one. The host cannot
+	// tell those of machines that have been revoked from those that a restored database has lost.
+	keptGrants policy.Grants
 	// refused is a newer policy of which only the revocations are in force, or nil.
 	refused *policy.Signed
 	// listed is what the authority has told of the certificates that the host's own blocklist names.
@@ -45,6 +48,7 @@ type stored struct {
 	Certificate string         `json:"certificate"`
 	Replaces    string         `json:"replaces"`
 	Kept        []string       `json:"kept,omitempty"`
+	KeptGrants  policy.Grants  `json:"kept_grants,omitempty"`
 	Refused     []byte         `json:"refused,omitempty"`
 	Blank       bool           `json:"blank,omitempty"`
 	Listed      policy.Holders `json:"listed,omitempty"`
@@ -62,7 +66,7 @@ func NewState(c config.Fleet, certs []cert.Certificate) (*State, error) {
 
 // Encode returns what Decode reads.
 func (s *State) Encode() []byte {
-	to := stored{Policy: s.Policy.Bytes, Certificate: s.certificate(), Replaces: s.configured, Kept: s.kept, Blank: s.blank, Listed: s.listed}
+	to := stored{Policy: s.Policy.Bytes, Certificate: s.certificate(), Replaces: s.configured, Kept: s.kept, KeptGrants: s.keptGrants, Blank: s.blank, Listed: s.listed}
 	if p := s.newerRefused(); p != nil {
 		to.Refused = p.Bytes
 	}
@@ -80,7 +84,7 @@ func Decode(data []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &State{configured: from.Replaces, blank: from.Blank, listed: from.Listed}
+	s := &State{configured: from.Replaces, blank: from.Blank, listed: from.Listed, keptGrants: from.KeptGrants}
 	if s.Policy, err = policy.Open(from.Policy, header.Key); err != nil {
 		return nil, err
 	}
@@ -161,7 +165,7 @@ func (s *State) Keep(before *State) *State {
 		s = s.withRevocationsOf(before.refused)
 	}
 	next := *s.withListed(before.listed)
-	next.blank = s.blank && before.blank
+	next.blank, next.keptGrants = s.blank && before.blank, next.Policy.Grants.Missing(s.keptGrants, before.keptGrants)
 	if before.configured == s.configured {
 		next.certs = before.certs
 	}

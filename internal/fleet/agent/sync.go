@@ -91,6 +91,7 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 	if blocks && lookupErr == nil && (!update.HasNews() || err != nil) { // what is refused would be news for ever
 		s.confirmed = true
 		s.directed.Store(nil)
+		s.dropKeptGrants(ctx)
 		signal(s.synced)
 	}
 	s.witness.add(ctx, update) // which waits for the disk

@@ -63,3 +63,9 @@ func (s *Signed) ExpelsDespite(c cert.Certificate, directed Grants) bool {
 	}
 	return s.expulsions.keys[key] || slices.ContainsFunc(found, func(e Expulsion) bool { return e.Covers(c) }) && !slices.Contains(s.Successors, key)
 }
+
+// HasLost reports whether a certificate has a group that was taken away by one of kept, which are an earlier policy's grants.
+func (s *Signed) HasLost(c cert.Certificate, kept, directed Grants) bool {
+	return len(kept) > 0 && kept.exceededBy(c, s.Grants) && kept.exceededBy(c, directed) &&
+		slices.Contains(s.Lineage, c.Issuer()) && !slices.Contains(s.Successors, hex.EncodeToString(c.PublicKey()))
+}

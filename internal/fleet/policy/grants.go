@@ -48,6 +48,24 @@ func (all Grants) Merge(more Grants) {
 	}
 }
 
+// Missing returns those of some others that are later than any in all, or nil.
+func (all Grants) Missing(others ...Grants) (missing Grants) {
+	for _, other := range others {
+		for addr, grants := range other {
+			for _, g := range grants {
+				if ours := all.Find(addr, g.Name); ours != nil && !g.Time().After(ours.Time()) {
+					continue
+				}
+				if missing == nil {
+					missing = Grants{}
+				}
+				missing.Merge(Grants{addr: {g}})
+			}
+		}
+	}
+	return missing
+}
+
 func digestOfGroups(groups []string) []byte {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%+q", slices.Compact(slices.Sorted(slices.Values(groups)))))
 	return sum[:]
