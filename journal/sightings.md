@@ -39,7 +39,6 @@ No test of these has been tried.
 
 ## Found by reading
 
-- Nothing stops two authorities that run on two copies of a SQLite database, or on two PostgreSQL primaries.
 - A packet that a host passes on by DNAT [can change transmit ring](forwarded-flows.md#what-is-left).
 
 ## Speed

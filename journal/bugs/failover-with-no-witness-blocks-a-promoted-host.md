@@ -8,4 +8,7 @@
 
 **Tried.** Waiting for every lighthouse let the wider certificate in for as long as one was down. Keeping that out comes first.
 
+**Considered.** Only `laneway` writes `issued.pem`, and only once the database has the certificate, so one there could be spared until the round ends. But the same failover can have lost a later `fleet groups`
+that took the group back, which leaves nothing in the directory. The demoted certificate would then be admitted for as long as those lighthouses are off.
+
 **Test.** `TestAFailoverBlocksNoCertificateThatOnlyAnAbsentLedgerExplains`, an expected failure.

@@ -1,4 +1,4 @@
-# Open: a lighthouse that missed another's arrival keeps the fleet shut
+# Partly open: a lighthouse that missed another's arrival keeps the fleet shut
 
 **Found by** a tester, a model: `v1-lighthouses-refuse-each-other`. It is a cost of [the gate](../starting-gate.md).
 
@@ -9,6 +9,9 @@
 **Tried, and undone.** West showed south signed [directions](../fleet-directions.md) that named it, and south admitted it. That [let a revoked lighthouse in](revoked-lighthouse-opens-a-shut-one.md), which is worse.
 South cannot tell the two cases apart: north, which it cannot reach, may hold west's revocation.
 
+**Made rare.** `fleet policy` already refused to drop north while south lacked the change that added west. One file that did both got through, and exited 1. That is now refused too.
+What is left takes `--force`, a south that has lost its state or gone back, or one that stops just as the file is published.
+
 **What ends it.** The authority's return, or `fleet.admit_unconfirmed` on south.
 
-**Test.** `TestAFleetReturnsThoughALighthouseMissedAnothersArrival`, in `e2e`, as an expected failure.
+**Tests.** `TestNoLighthouseIsReplacedWhileThoseThatStayAreOff`, and `TestAFleetReturnsThoughALighthouseMissedAnothersArrival`, in `e2e`, as an expected failure.

@@ -303,3 +303,17 @@ func TestTheNextKeyOfABrokenLighthouseIsSignedOnceThatIsOff(t *testing.T) {
 	old.stopAndAwait()
 	r.must(sign...)
 }
+
+func TestNoLighthouseIsReplacedWhileThoseThatStayAreOff(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	_, south := r.twoLighthouses()
+	r.add("west")
+	r.awaitEveryLedger()
+	south.stopAndAwait()
+	replaced := r.rules("  north:", "  west:")
+	r.refuses("would not know the new one.*let south reach", "policy", replaced)
+	wantText(t, r.run("policy"), "^  north:")
+	south.start()
+	r.run("policy", replaced)
+}

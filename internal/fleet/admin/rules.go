@@ -57,7 +57,10 @@ func (a Admin) SetRules(ctx context.Context, f RulesFile) (head int64, warnings 
 			return err
 		}
 		rules.Changed = a.later(old.Changed)
-		return putRules(tx, rules, f.Force)
+		if err := putRules(tx, rules, f.Force); err != nil || f.Force {
+			return err
+		}
+		return checkReplacementIsHeard(tx, old, rules)
 	})
 	return head, warnings, err
 }
@@ -80,6 +83,20 @@ func putRules(tx *store.Tx, rules *policy.Rules, force bool) error {
 			strings.Join(after.Lacking(before.Confirmed()), " and "))
 	}
 	return err
+}
+
+// checkReplacementIsHeard refuses to put one lighthouse in another's place while those that stay are off.
+// After a power cut with no authority they would refuse the new one, and wait for the old.
+func checkReplacementIsHeard(tx *store.Tx, old, next *policy.Rules) error {
+	hasOther := func(a, than *policy.Rules) bool {
+		return slices.ContainsFunc(a.Lighthouses, func(l policy.Lighthouse) bool { return !than.IsLighthouse(l.Addr) })
+	}
+	absent, err := tx.AbsentKeepers(store.NoSuccessor)
+	if err != nil || len(absent) == 0 || !hasOther(old, next) || !hasOther(next, old) {
+		return err
+	}
+	return fmt.Errorf("lighthouses: those that stay would not know the new one after a power cut: let %s reach the authority first, or pass --force",
+		strings.Join(absent, " and "))
 }
 
 // resolve puts overlay addresses in the place of names.
