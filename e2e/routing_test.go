@@ -20,7 +20,10 @@ type twoGateways struct {
 	behind   *lab.LANHost
 }
 
-func newTwoGateways(t *testing.T) *twoGateways {
+func newTwoGateways(t *testing.T) *twoGateways { return newGatewayBeside(t, ours) }
+
+// newGatewayBeside takes the version of the second.
+func newGatewayBeside(t *testing.T, version string) *twoGateways {
 	g := &twoGateways{site: newSite(t, lab.Options{})}
 	g.gateways[0], g.behind = g.addGateway("first", ours, lab.DaemonOptions{})
 	second := g.host("second", lab.NoNAT)
@@ -28,7 +31,7 @@ func newTwoGateways(t *testing.T) *twoGateways {
 	check(t, errors.Join(second.Sysctl("net.ipv4.ip_forward=1"),
 		g.behind.Sysctl("net.ipv4.conf.all.rp_filter=0", "net.ipv4.conf.cable.rp_filter=0")))
 	runIn(t, second.Machine, "ip route add %s via %s", g.network(), cableEnds[1])
-	g.gateways[1] = g.start(second, ours, asGatewayTo(g.network(), lab.DaemonOptions{}))
+	g.gateways[1] = g.start(second, version, asGatewayTo(g.network(), lab.DaemonOptions{}))
 	return g
 }
 

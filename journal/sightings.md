@@ -34,7 +34,6 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 
 No test of these has been tried.
 
-- A tester killed a gateway of a weighted route, and TCP stalled for over 8 s, at 3eac1156 too. There is no script.
 - Under 10% loss, after the route had grown longer, [a narrow path was left in 3.2 s](bugs/overload-passes-for-a-faulty-path.md), in one run of three.
 
 ## Found by reading

@@ -224,6 +224,9 @@ func (f *failover) act(a path.Action, now mono.Time) {
 			f.host.Suspect(f.tunnel, now)
 		}
 	}
+	if a.Lane == 0 && (a.Kind == path.Recovered || a.Kind == path.Move) {
+		f.host.Reached(f.tunnel, now)
+	}
 }
 
 // recap returns a report for a probe to carry. It repeats so many echoes, in case the peer too is looking for a path.

@@ -78,6 +78,8 @@ type Options struct {
 	Submit func(cost int, work func() (done func(mono.Time))) bool
 	// Suspect is called, again and again, while no path answers.
 	Suspect func(*plane.Tunnel, mono.Time)
+	// Reached is called when the base has a path that works again.
+	Reached func(*plane.Tunnel, mono.Time)
 	// Query asks the lighthouses where a tunnel's peer is.
 	Query func(*plane.Tunnel, mono.Time)
 	// UpdateLighthouses shows them our address, without a word to any peer.

@@ -136,7 +136,7 @@ func alone(t *testing.T, suspect func(*plane.Tunnel, mono.Time)) (*lanes.Manager
 	p := plane.New(plane.Config{NewIO: func() plane.IO { return void{} }, Alarm: func(mono.Time) {}})
 	m := lanes.New(p, lanes.Options{
 		Settings: lanes.Settings{Count: 8, Limit: 8, Always: true}, Ports: []uint16{4242, 61000, 61001}, Record: func(*plane.Tunnel) *path.Record { return new(path.Record) },
-		Budget: new(path.Budget), Suspect: suspect,
+		Budget: new(path.Budget), Suspect: suspect, Reached: func(*plane.Tunnel, mono.Time) {},
 		Rand: mathrand.New(mathrand.NewPCG(1, 2)), Entropy: rand.Reader, Log: slog.New(slog.DiscardHandler),
 		Submit:      func(int, func() func(mono.Time)) bool { return false },
 		MTU:         func(*plane.Tunnel) int { return 1300 },

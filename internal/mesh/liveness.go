@@ -125,8 +125,11 @@ func (l *liveness) adopt(t *hostmap.Tunnel, now mono.Time) {
 	}
 }
 
-func (l *liveness) release(t *hostmap.Tunnel) {
+func (l *liveness) release(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
+	if p.symptom != hostmap.Healthy { // which a spare never has
+		t.EndBypass(now)
+	}
 	p.check.Stop()
 	p.overdue.Stop()
 	p.retest.Stop()
@@ -385,6 +388,8 @@ func (l *liveness) probe(t *hostmap.Tunnel, now mono.Time) {
 		redial = redial || p.tests > 0 && (l.dialer.Len() < hostmap.Few || l.relays.HasSpare(t))
 		if p.tests == 0 {
 			gap = hostmap.QuickGap * hostmap.QuickTests
+		} else {
+			t.Bypass(now)
 		}
 	case !redial:
 		rtt, timed := t.Controller().RTT(t)
@@ -462,6 +467,7 @@ func (l *liveness) answered(t *hostmap.Tunnel, now mono.Time) {
 	if p.symptom != hostmap.Healthy {
 		p.symptom, p.sought, p.resetReceived = hostmap.Healthy, 0, false
 		t.SetSuspect(false)
+		t.EndBypass(now)
 		p.requery.Stop()
 		p.retest.Stop()
 		l.dialer.CancelRedial(t, now)

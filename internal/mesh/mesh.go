@@ -108,7 +108,7 @@ func (m *Mesh) promoted(t, old *hostmap.Tunnel, now mono.Time) {
 	if old != nil {
 		m.noteHolder(old, now)
 		old.Controller().Replaced(old, now)
-		m.liveness.release(old)
+		m.liveness.release(old, now)
 		m.dialer.Release(old)
 		m.roaming.replaced(old)
 		m.relays.Migrate(old, now)
@@ -136,7 +136,7 @@ func (m *Mesh) removed(t *hostmap.Tunnel, last bool, now mono.Time) {
 	if m.tunnelEnded != nil {
 		m.tunnelEnded(m.status(t, now), now)
 	}
-	m.liveness.release(t)
+	m.liveness.release(t, now)
 	m.dialer.Release(t)
 	m.validator.forget(t)
 	m.roaming.release(t)

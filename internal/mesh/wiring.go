@@ -66,6 +66,11 @@ func (m *Mesh) newLanes(o Options, budget *path.Budget) *lanes.Manager {
 				m.liveness.verify(t, hostmap.Unreachable, now)
 			}
 		},
+		Reached: func(pt *plane.Tunnel, now mono.Time) {
+			if t := m.table.Find(pt); t != nil && t.Bypassed() { // whose flows return with the reply
+				m.liveness.Out.Test(t, now)
+			}
+		},
 		Query: func(pt *plane.Tunnel, now mono.Time) {
 			if t := m.table.Find(pt); t != nil {
 				m.discoverer.query(t.Peer.Addr, now)

@@ -133,6 +133,10 @@ func (t *Tunnel) TakeFlows(primary *Tunnel, now mono.Time) {
 // allow reports whether a packet is for the device. It answers those that are not, if they are due an answer.
 func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time) bool {
 	p, t := in.plane, d.rx.lane.tunnel
+	if info.TCPFlags&packet.RST != 0 && p.refusesReset(t, info, now) {
+		p.drop(DropStandInReset, 1)
+		return false
+	}
 	// Until it is primary, a tunnel may lack its peer's flows (TakeFlows), and a reset would end them.
 	settled := t.Primary() || !t.replaces && !p.cfg.Firewall.AwaitsFlows(t.filter)
 	var reply []byte

@@ -24,6 +24,8 @@ type peer struct {
 	primary  atomic.Pointer[Tunnel] // changed under the directory's lock
 	tunnels  int                    // belongs to the control goroutine
 	ways     ways
+	// bypassEnds is mono.Never during a Bypass, and afterwards when its last reset is due.
+	bypassEnds instant
 }
 
 // directory says which tunnel carries data to each overlay address, and has their gates.
@@ -164,10 +166,13 @@ func (d *directory) promote(t *Tunnel) (awaited bool) {
 // Primary reports whether t carries the data to its peer.
 func (t *Tunnel) Primary() bool { return t.primary.Load() }
 
-// anyPrimary returns the tunnel of the first of addrs that has one.
+// anyPrimary returns the tunnel of the first of addrs that has one, and a bypassed one last.
 func (d *directory) anyPrimary(addrs []netip.Addr) *Tunnel {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
+	if i := slices.IndexFunc(addrs, d.reaches); i >= 0 {
+		return d.primaries[addrs[i]]
+	}
 	if i := slices.IndexFunc(addrs, func(a netip.Addr) bool { return d.primaries[a] != nil }); i >= 0 {
 		return d.primaries[addrs[i]]
 	}

@@ -270,6 +270,7 @@ func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte
 		return nil
 	}
 	addr, established := p.gatewayOf(&it.Info, via, others, now)
+	addr = p.peers.inReach(addr, via, others)
 	b := gated{raw, it.Segments()}
 	switch t, passes := p.peers.lookup(addr, q, now); {
 	case t == nil:

@@ -44,6 +44,7 @@ const (
 	DropLate
 	DropDevice
 	DropControlBusy
+	DropStandInReset
 
 	NumDrops
 )
@@ -58,6 +59,7 @@ var dropNames = [NumDrops]string{
 	DropInLocalAddr: "in_local_addr", DropInRemoteAddr: "in_remote_addr", DropInNoRule: "in_no_rule",
 	DropLostHead: "lost_head", DropLate: "late", DropDevice: "device", DropControlBusy: "control_busy",
 	DropRateCap: "rate_cap", DropForbidden: "forbidden", DropTooLong: "too_long", DropWindowQueue: "window_queue",
+	DropStandInReset: "stand_in_reset",
 }
 
 // String returns the reason's name in status and metrics.

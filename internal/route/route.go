@@ -20,15 +20,15 @@ type Table struct {
 	ignored       []netip.Addr
 	dropMulticast bool
 	routes        bart.Table[*gateways]
-	// sharing has the gateways of the routes that have several.
-	sharing map[netip.Addr]bool
+	// standIns has, for each gateway, those with which it shares a route.
+	standIns map[netip.Addr][]netip.Addr
 }
 
 // New builds the table of a host whose certificate lists the given networks.
 // system holds the routes adopted from the kernel's table. Of routes with equal
 // prefixes the last wins, and the system's come after the configured ones.
 func New(networks []netip.Prefix, tun config.Tun, system []config.UnsafeRoute) *Table {
-	t := &Table{overlay: slices.Clone(networks), dropMulticast: tun.DropMulticast, sharing: map[netip.Addr]bool{}}
+	t := &Table{overlay: slices.Clone(networks), dropMulticast: tun.DropMulticast, standIns: map[netip.Addr][]netip.Addr{}}
 	for _, n := range networks {
 		t.ignored = append(t.ignored, n.Addr())
 		// A /31 has two hosts and no broadcast address (RFC 3021).
@@ -41,7 +41,11 @@ func New(networks []netip.Prefix, tun config.Tun, system []config.UnsafeRoute) *
 			t.routes.Insert(r.Prefix, newGateways(r.Via))
 		}
 		for _, g := range r.Via {
-			t.sharing[g.Addr] = t.sharing[g.Addr] || len(r.Via) > 1
+			for _, other := range r.Via {
+				if other.Addr != g.Addr && !slices.Contains(t.standIns[g.Addr], other.Addr) {
+					t.standIns[g.Addr] = append(t.standIns[g.Addr], other.Addr)
+				}
+			}
 		}
 	}
 	return t
@@ -70,7 +74,15 @@ func (t *Table) Lookup(f *packet.Flow) (via netip.Addr, others []netip.Addr, ok 
 }
 
 // SharesRoute reports whether a peer is one of several gateways of some route. A nil Table has none.
-func (t *Table) SharesRoute(peer netip.Addr) bool { return t != nil && t.sharing[peer] }
+func (t *Table) SharesRoute(peer netip.Addr) bool { return len(t.StandIns(peer)) > 0 }
+
+// StandIns returns the other gateways of a peer's routes. The caller must not modify them.
+func (t *Table) StandIns(peer netip.Addr) []netip.Addr {
+	if t == nil {
+		return nil
+	}
+	return t.standIns[peer]
+}
 
 // Ignores reports whether f goes to this host's own address, or is a broadcast
 // or multicast that the configuration drops. Lookup fails for such a flow, but

@@ -1,0 +1,24 @@
+# A killed gateway of a weighted route kept its flows
+
+**Found by** a tester, a model, which left no script. Another model reproduced it on real daemons.
+
+**How it showed.** One of a route's two gateways was killed. TCP through it stalled for 11.9 s, and for 11.5 s if that gateway ran Nebula 1.11.1.
+
+**Cause.** A flow left its gateway only once the tunnel had ended. A gateway that stops cleanly closes that, but a silent one keeps it for `timers.pending_deletion_interval`.
+
+**Fix** (`plane/bypass.go`). Once a search for a path is overdue and one more test has failed, the gateway is *bypassed*: the route's others are called, and carry its flows until it answers a test.
+The same runs then stalled for 0.7 s, and 1.5 s with Nebula.
+
+The gateway may only be paused, or have most of its paths dead. If the gateways masquerade, a connection that moves draws a reset, so a bypass alone would turn such a stall into a broken connection.
+That reset is for an address and port that the connection never had at the server. It is dropped, as `stand_in_reset`, while the connection's gateway is bypassed and for a second afterwards.
+
+| Not chosen, by reasoning | Why |
+|---|---|
+| End a silent gateway's tunnel sooner | A pause of 2 s would reset every connection behind a masquerading gateway |
+| Send each packet by both gateways | With no NAT it could arrive twice |
+
+**Cost.** UDP too takes the other gateway during a pause of over half a second, and so may come from another address for that long. A true reset through a stand-in is dropped until the silent gateway's tunnel ends.
+
+**Limit.** A Nebula gateway that is reached through a relay has no search, so its flows still wait for its tunnel to end.
+
+**Tests.** `TestRoutingLeavesAKilledGateway`, which failed before, and `TestRoutingResetsNoConnectionOfAPausedGatewayThatMasquerades`, in `e2e`. `internal/plane/bypass_test.go` has each rule.
