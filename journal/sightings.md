@@ -34,7 +34,6 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 
 No test of these has been tried.
 
-- Under 10% loss, after the route had grown longer, [a narrow path was left in 3.2 s](bugs/overload-passes-for-a-faulty-path.md), in one run of three.
 
 ## Found by reading
 

@@ -114,7 +114,8 @@ func (en *env) sendProbe(p *path.Path, msg wire.Probe, size int, now mono.Time) 
 	en.paths.Asked(p, now)
 	left := en.send(p.Route, &msg, size, now)
 	en.host.stats.ProbeBytes += uint64(size + path.ProbeOverhead)
-	return path.Probe{Path: p, Sent: now, Left: left, Size: size, Long: size == en.mtu.size(), Nonce: msg.ID}
+	long := size == en.mtu.size() || size > 0 && size < en.mtu.size() && size == en.linkRoom(p)
+	return path.Probe{Path: p, Sent: now, Left: left, Size: size, Long: long, Nonce: msg.ID}
 }
 
 // send returns when the message left.

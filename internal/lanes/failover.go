@@ -65,6 +65,9 @@ func (f *failover) check(l *lane, now mono.Time) {
 		l.proofProbes, long = 0, long || awaited && !p.Wide(now)
 	}
 	l.dropped = false
+	if p.MayBeNarrowToo() && f.inService(now) && !f.delay.overloaded() && !f.delay.swamped(now) && f.prover.validate(p, path.Handshake, now) {
+		f.probe(p, wire.Probe{}, 0, now)
+	}
 	if p.MayHaveFailed(now) || !f.inService(now) || !long && !p.LossSuspected() {
 		return
 	}
@@ -117,9 +120,12 @@ func (f *failover) view(now mono.Time) path.View {
 		DeadPaths: f.host.deadPaths.recent(now), Timeout: f.timeout(), Overloaded: f.delay.overloaded() && f.lanes[0].isFull(now),
 		Size: f.mtu.size(), Passed: f.mtu.passed, Spoke: f.tunnel.Activity().DataSpoke,
 	}
+	if f.manager.Failover().Rounds > 0 {
+		v.SizeOn = f.sizeOn
+	}
 	if f.base().RTT.Overflowing() {
 		// The path may only have become longer, and where all lose some, no spare answers a run. So only the first rounds ask for one.
-		v.Overloaded, v.Guessed = true, !f.manager.Failover().Overdue()
+		v.Overloaded, v.Guessed = true, !f.manager.LongProbed(v.Timeout, now)
 	}
 	if f.delay.swamped(now) {
 		v.Breadth = path.Sparing
@@ -135,6 +141,18 @@ func (f *failover) view(now mono.Time) path.View {
 	}
 	f.inUse = v.Lanes
 	return v
+}
+
+// sizeOn returns the size at which a search validates a path.
+func (f *failover) sizeOn(p *path.Path) int { return min(f.mtu.size(), f.linkRoom(p)) }
+
+// needlesslyNarrow reports whether a path is on a link of ours that would have packets cut, while a search is answered on one that would not.
+func (f *failover) needlesslyNarrow(p *path.Path) bool {
+	search, size := f.manager.Failover(), f.mtu.size()
+	answersWhole := func(other *path.Path) bool {
+		return other != nil && other.Answered >= search.Began && f.linkRoom(other) >= size
+	}
+	return search.Rounds > 0 && f.linkRoom(p) < size && (slices.ContainsFunc(f.inUse, answersWhole) || slices.ContainsFunc(f.manager.Tried(), answersWhole))
 }
 
 // Draw implements path.Source.
@@ -177,7 +195,7 @@ func (f *failover) Draw(n int, need path.Need, now mono.Time) (paths []*path.Pat
 
 // Allows implements path.Source. Only the base takes the primary path, or its one way to a better backup.
 func (f *failover) Allows(lane int, p *path.Path, now mono.Time) bool {
-	if p.Route.Relay != nil && int(p.Route.Channel) != lane {
+	if p.Route.Relay != nil && int(p.Route.Channel) != lane || f.needlesslyNarrow(p) {
 		return false
 	}
 	return f.pairs.affordable(p, now) && (lane == 0 || p.Route != f.paths.Primary && (p.Route.Port != 0 || !f.pairs.betterBackup(p.Route)))

@@ -58,7 +58,7 @@ func (m *pathMTU) round(low, high int) (sizes []int) {
 }
 
 func (m *pathMTU) answered(probe *path.Probe) {
-	if probe.Long {
+	if probe.Long && probe.Size >= m.size() {
 		m.passed = max(m.passed, probe.Sent)
 	}
 	if probe.Path == m.on && probe.Sent >= m.began && probe.Size > 0 {
@@ -137,7 +137,7 @@ func (en *env) fitDevice() {
 	en.mtu.device, en.mtu.link = en.host.MTU(en.tunnel), math.MaxInt
 	for _, l := range en.lanes {
 		if l.path != nil {
-			en.mtu.link = min(en.mtu.link, max(minMTU, en.host.Links.Room(l.path.Route)-wire.Overhead))
+			en.mtu.link = min(en.mtu.link, en.linkRoom(l.path))
 		}
 	}
 	if en.mtu.full = min(max(en.mtu.device, en.mtu.Frames), en.mtu.link); en.mtu.room != 0 {
@@ -147,6 +147,11 @@ func (en *env) fitDevice() {
 		m.Limit, m.Unconfirmed, m.Searched = size, true, m.Searched.Add(-raiseInterval)
 	}
 	en.publishMTU()
+}
+
+// linkRoom returns the longest packet that fits our own link on a path.
+func (en *env) linkRoom(p *path.Path) int {
+	return max(minMTU, en.host.Links.Room(p.Route)-wire.Overhead)
 }
 
 // publishMTU has the plane slice what may not pass.

@@ -26,7 +26,11 @@ type scene struct {
 }
 
 func eachSeed(t *testing.T, paths int, link sim.Link, scenario func(scene)) {
-	for seed := range uint64(3) {
+	withSeeds(t, []uint64{0, 1, 2}, paths, link, scenario)
+}
+
+func withSeeds(t *testing.T, seeds []uint64, paths int, link sim.Link, scenario func(scene)) {
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			w := sim.New(seed, paths)

@@ -1,12 +1,10 @@
 package lanes_test
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
 	"laneway/internal/sim"
@@ -158,28 +156,33 @@ func TestFailoverToAWiderLinkOnANarrowPathIsInTime(t *testing.T) {
 
 func TestFailoverToANarrowerLinkIsInTime(t *testing.T) {
 	eachSeed(t, 4, sim.Link{Delay: 175 * ms}, func(s scene) {
-		var symptom error
 		if lost := s.failOverBetween(1500, 1280); lost > 3*second {
-			symptom = fmt.Errorf("long packets were lost for %v", lost)
+			s.Errorf("long packets were lost for %v", lost)
 		}
-		knownbug.Always(s, "narrower-backup-is-taken-late", symptom)
 	})
 }
 
 func TestANarrowPathIsLeftThoughAllHaveBecomeLongerAndLossy(t *testing.T) {
-	eachSeed(t, 8, sim.Link{Delay: 40 * ms}, func(s scene) {
-		s.start()
-		long := s.w.AddFlow(s.a, s.b, 20*ms, 1248)
-		s.w.AddFlow(s.a, s.b, 20*ms, 100)
-		s.w.Run(2 * second)
-		s.w.Net.SetAll(sim.Link{Delay: 100 * ms})
-		s.w.Run(7 * second)
-		s.w.Net.SetAll(sim.Link{Delay: 100 * ms, Loss: 0.1})
-		s.w.Net.Links[long.Link].MaxSize = 1200
-		s.w.Run(500 * ms)
-		before := long.Received
-		if s.w.Run(2600 * ms); long.Received == before {
-			s.Error("no long packet arrived for 3 s")
-		}
-	})
+	eachSeed(t, 8, sim.Link{Delay: 40 * ms}, scene.narrowAmongLongerAndLossy)
+}
+
+// With these seeds the path is called lossy first, or another fails meanwhile.
+func TestANarrowPathIsLeftWhateverElseFails(t *testing.T) {
+	withSeeds(t, []uint64{44, 59, 95, 137}, 8, sim.Link{Delay: 40 * ms}, scene.narrowAmongLongerAndLossy)
+}
+
+func (s scene) narrowAmongLongerAndLossy() {
+	s.start()
+	long := s.w.AddFlow(s.a, s.b, 20*ms, 1248)
+	s.w.AddFlow(s.a, s.b, 20*ms, 100)
+	s.w.Run(2 * second)
+	s.w.Net.SetAll(sim.Link{Delay: 100 * ms})
+	s.w.Run(7 * second)
+	s.w.Net.SetAll(sim.Link{Delay: 100 * ms, Loss: 0.1})
+	s.w.Net.Links[long.Link].MaxSize = 1200
+	s.w.Run(500 * ms)
+	before := long.Received
+	if s.w.Run(2600 * ms); long.Received == before {
+		s.Error("no long packet arrived for 3 s")
+	}
 }

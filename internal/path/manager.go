@@ -73,6 +73,8 @@ type View struct {
 	// Size is that of a full-size probe, and Passed when something so long last got through.
 	Size   int
 	Passed mono.Time
+	// SizeOn, if set, returns what a spare must pass instead, as data would be cut to fit it.
+	SizeOn func(*Path) int
 	// Spoke is when data was last sent.
 	Spoke mono.Time
 }
@@ -203,6 +205,16 @@ func (m *Manager) Phase() Phase { return m.phase }
 
 // ProbedSince returns when the present trouble of a path in use was first probed, or 0.
 func (m *Manager) ProbedSince(p *Path) mono.Time { return m.probedSince[p] }
+
+// LongProbed reports whether some path in use has been in trouble for as long as a search's first rounds take. The search itself begins again with each other path that fails.
+func (m *Manager) LongProbed(timeout time.Duration, now mono.Time) bool {
+	for _, since := range m.probedSince {
+		if now.Sub(since) >= SearchTime(timeout, narrowRounds) {
+			return true
+		}
+	}
+	return m.failover.Overdue()
+}
 
 // Failover returns the search for paths in place of those in trouble. It has no Rounds if there is none.
 func (m *Manager) Failover() *Search { return &m.failover }

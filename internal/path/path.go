@@ -157,6 +157,11 @@ func (p *Path) Losing() bool { return p.state == Failed || p.misses > 0 }
 // LosingLong reports whether the last full-size probe was lost, so that another should follow.
 func (p *Path) LosingLong() bool { return p.longMisses > 0 && p.state != Failed }
 
+// MayBeNarrowToo is LosingLong for a path that has failed as lossy.
+func (p *Path) MayBeNarrowToo() bool {
+	return p.longMisses > 0 && p.state == Failed && p.fault == Lossy
+}
+
 // Stable reports whether the path has been answering every probe of late, and so may be moved to by choice.
 func (p *Path) Stable(now mono.Time) bool {
 	return p.State(now) == Active && now.Sub(p.missed) > stableAfter
@@ -308,16 +313,18 @@ func (p *Path) lostLong(n int, usual float64, now mono.Time) {
 func (p *Path) judge(usual float64, now mono.Time) {
 	weight := 1 + p.Caution
 	rounds := weight * (1 + min(int(usual/FairLoss), narrowRounds-1)) // a full queue can take a whole round
-	deadRun := ownProbes(usual) * rounds
+	deadRun, narrow := ownProbes(usual)*rounds, p.longMisses >= maxLongProbes*rounds
 	switch {
 	case p.state == Failed:
 		// A lane may stay on a degraded path for want of a better one, but not once that has died too. Its loss calls for twice the evidence.
 		if p.misses >= 2*deadRun && p.waiting != 0 && now.Sub(p.waiting) >= 2*p.RTT.PTO() {
 			p.fault = Silent
+		} else if p.fault == Lossy && narrow { // any path that is as lossy is then better
+			p.fault = Narrow
 		}
 	case p.misses >= deadRun && (p.state != Active || !p.InUse):
 		p.Fail(Silent, now)
-	case p.longMisses >= maxLongProbes*rounds:
+	case narrow:
 		p.Fail(Narrow, now)
 	case p.excess >= float64(weight*lossyExcess):
 		p.Fail(Lossy, now)

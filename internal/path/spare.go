@@ -108,13 +108,16 @@ func (m *Manager) thorough() bool {
 
 // validate sends a run of small probes and then a full-size one, unless that is on its way.
 func (m *Manager) validate(p *Path, run int, why Priority) {
-	v := &m.view
-	if p.Validating(m.now) || !v.Budget.Spend(why, 1, v.Size, m.now) || !v.Budget.Spend(why, run, 0, m.now) {
+	v, size := &m.view, m.view.Size
+	if v.SizeOn != nil {
+		size = v.SizeOn(p)
+	}
+	if p.Validating(m.now) || !v.Budget.Spend(why, 1, size, m.now) || !v.Budget.Spend(why, run, 0, m.now) {
 		return
 	}
 	m.repeat(p, run)
 	p.LongSent = m.now
-	m.do(Action{Kind: Send, Path: p, Size: v.Size})
+	m.do(Action{Kind: Send, Path: p, Size: size})
 }
 
 // repeat sends some small probes.

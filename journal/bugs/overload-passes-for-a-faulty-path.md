@@ -33,3 +33,21 @@ No path was called dead in the last row. What it counts is the hub's call to its
 **Fix.** The run is asked only in a search's first three rounds. The script then gave 2.0, 2.2 and 3.2 s, so a miss of 3 s is still possible at that loss. The table above was not measured again.
 
 **Test.** `TestANarrowPathIsLeftThoughAllHaveBecomeLongerAndLossy` in `internal/lanes`.
+
+## What that left
+
+The simulation showed the miss too, and a trace of the slow seeds gave two causes.
+
+1. Another lane's path failed meanwhile, which began the search again, and with it the three rounds. They now count from when a path was first in trouble.
+2. The narrow path was called lossy first. It was then sent no more long probes, and for its hold-down of 2 s could be left only for a path with no loss, of which there was none.
+   A lossy path whose last long probe was lost is now sent more, and is called narrow on the usual evidence.
+
+| 600 seeds | Over 3 s | Longest |
+|---|---|---|
+| Before | 8 | 5.7 s |
+| The first fix | 3 | 5.0 s |
+| Both | 0 | 2.7 s |
+
+The tester's script was not kept, so this was not run again on real daemons.
+
+**Test.** `TestANarrowPathIsLeftWhateverElseFails` has four of the eight seeds.
