@@ -131,7 +131,12 @@ func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 		}
 		return
 	}
+	// The path may have come back narrow, and TCP's retries are by then far apart. So one more gap will do, but these alone give no verdict.
 	if g.outage {
+		if lost > 0 && !g.moved && !longCame && now.Sub(g.lastLong) < memory && g.lastLong != 0 {
+			g.back.Reset()
+			w.suspectWayBack(v.Datagrams, now)
+		}
 		return
 	}
 	if w.load.outward && now.Sub(g.lastLong) > memory { // one burst of them, or two, is no sign
@@ -148,6 +153,12 @@ func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 		g.back.Reset()
 		w.current.Fail(path.Narrow, now)
 	}
+}
+
+// suspectWayBack leaves the way back one gap short of being narrow.
+func (w *Monitor) suspectWayBack(carried uint64, now mono.Time) {
+	w.prober.ledger.LostLong(&w.gaps.back, suspectLong, now)
+	w.gaps.struck, w.gaps.carried, w.gaps.dormant = now, carried, false
 }
 
 // age drops old evidence that the way back is narrow. Replies to rare polls are far apart, so time alone

@@ -27,6 +27,8 @@ type failover struct {
 	reason path.Fault
 	// narrow spaces out the searches for a wider path, as every path may be as narrow.
 	narrow path.Backoff
+	// foundNoWider is when such a search last gave up, and longPassed when the path in use last answered a long probe.
+	foundNoWider, longPassed mono.Time
 	// strayed says that a search has given up, and that its tests may have left the peer at another port.
 	strayed bool
 	opening opening
@@ -72,7 +74,7 @@ func (w *Monitor) manage(v View, now mono.Time) mono.Time {
 			if s := w.manager.Failover(); s.Exhausted() || s.Overdue() && !w.narrowBack(now) { // which tries one path a round
 				w.backOffNarrow(now)
 				w.current.Reset()
-				w.current.LongSent, next = 0, now
+				w.current.LongSent, w.failover.foundNoWider, next = 0, now, now
 			}
 		case path.GiveUp:
 			w.current.Reset()
@@ -121,10 +123,12 @@ func (w *Monitor) view(v View, now mono.Time) path.View {
 	case w.timeout() >= longSilence: // the wait for a deep queue has left little time
 		patience = minSilence
 	}
+	// A narrow path has no queue. But a queue passes some long probe between two searches, so without one the route has only become longer.
+	queued := rtt.Latest-rtt.Min >= standingQueue && w.failover.longPassed >= w.failover.foundNoWider
 	return path.View{
 		Source: source{w, v}, Budget: v.Budget, Lanes: []*path.Path{w.current}, Breadth: breadth, Migrating: w.migrating(v, now),
 		Timeout: patience, Slowest: w.timeout() - path.MaxAckDelay*2/3, // Nebula delays no reply on purpose
-		Guessed: w.narrowBack(now) && now.Sub(w.gaps.lastLong) > memory || rtt.Latest-rtt.Min >= standingQueue, // a narrow path has no queue
+		Guessed: w.narrowBack(now) && now.Sub(w.gaps.lastLong) > memory || queued,
 		Size:    max(v.Longest, wire.Overhead), Passed: mono.Never, Spoke: max(v.DataSpoke, v.DataHeard), Costlier: source{w, v}.costlier,
 	}
 }

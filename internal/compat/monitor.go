@@ -119,6 +119,7 @@ type Monitor struct {
 	gaps     gaps
 	load     load
 	pace     pace
+	plateau  plateau
 	failover failover
 	failback failback
 }
@@ -160,14 +161,14 @@ func (w *Monitor) use(p *path.Path, why path.Fault, now mono.Time) {
 	w.forgetTests()
 	w.manager.Forget()
 	w.gaps.back.Reset()
+	w.plateau = plateau{}
 	w.gaps.moved, w.load.stray, w.load.voided, w.tests.resumed = true, 0, 0, 0
 	// The new path may be the old one by another name, so it starts under suspicion.
 	if why != "" {
 		p.SuspectLoss(1)
 	}
 	if why == path.Narrow || p.Route == w.failback.primary && w.failback.lostRareLong {
-		w.prober.ledger.LostLong(&w.gaps.back, suspectLong, now)
-		w.gaps.struck, w.gaps.carried, w.gaps.dormant = now, w.gaps.last.Datagrams, false
+		w.suspectWayBack(w.gaps.last.Datagrams, now)
 	}
 }
 
@@ -282,7 +283,9 @@ func (w *Monitor) ProbeAnswered(index wire.Index, budget *path.Budget, now mono.
 	if !ok {
 		return
 	}
-	budget.Answered(probe.Size)
+	if budget.Answered(probe.Size); probe.Long && probe.Path == w.current {
+		w.failover.longPassed = now
+	}
 	switch {
 	case probe.Size > 0 && !probe.Long:
 		w.failover.wide = probe.Path
@@ -333,6 +336,7 @@ func (w *Monitor) settle(v View, now mono.Time) {
 	if t.gaps = v.Lost; lost > 0 && !w.excused && !sampled {
 		w.current.SuspectLoss(float64(min(lost-1, 1)))
 	}
+	w.followRoute(lost > 0 || w.Loss(now).In > path.FairLoss, now)
 	if s := &w.failover; s.origin != nil && *s.origin != w.current.Route {
 		w.do(Action{Kind: Moved, Route: *s.origin, Fault: s.reason})
 	}

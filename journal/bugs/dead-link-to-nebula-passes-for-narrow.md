@@ -16,3 +16,17 @@ A reading at that moment gave three, and one datagram lost by chance just before
 Its first form sent only short datagrams to the Nebula, and passed without the fix.
 
 **Not shown.** The one trace has the hold-down, but not the readings that led to it. That this cause is the trace's is inferred.
+
+## The fix hid a path that came back narrow
+
+**Found by** a tester, a model, before any release: `t-record-blip-hides-nebulas-narrow-path`.
+
+**How it showed.** A link was out for 0.4 s, and then the Nebula's path dropped long datagrams. Its transfer stalled for 13 to 27 s, against under 2 s before.
+
+**Cause.** The transfer's lost flight had been three of the four gaps. Without it, each had to be one of TCP's retries.
+
+**Fix.** If long datagrams came lately, an outage's gaps leave the way back one short of narrow, whatever was counted before. They still give no verdict. The script's eight transfers then resumed within 2.9 s, and seven within 1.7 s.
+
+**Cost.** A datagram that is lost by chance between an outage and the next long one moves the tunnel to another port, as in 0.2.0.
+
+**Test.** `TestPathThatComesBackNarrowFromAnOutageIsLeftAtTheNextRetry`.
