@@ -30,11 +30,6 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 - With `--ms 20 --older released --faults gentle,pauses,paths,hosts`, its seed 9301 had 308 packets out of order from a Nebula after a restart, in one run of three. Seed 9302 stalled TCP through a Nebula relay for 35 s.
 - In one of about 450 runs of `TestALinkComesAndGoes/to_Nebula/silent` on starved cores, TCP from the Nebula stalled for 5.3 s.
 
-## Open bugs
-
-No test of these has been tried.
-
-
 ## Found by reading
 
 - A packet that a host passes on by DNAT [can change transmit ring](forwarded-flows.md#what-is-left).
