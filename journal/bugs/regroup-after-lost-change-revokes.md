@@ -11,6 +11,7 @@ By reading, a late ledger did it too: the later row's certificate won the merge,
 
 **Not chosen.** Leaving the row's date alone: any entry for that certificate would then pass for a change of groups, even a revocation by 0.2.0. Signing anew at each run would not cover `join`, and would renew every tunnel under a tool that sets groups each time.
 
-**Cost.** After a late ledger the host has only the groups that both commands gave, until one is run again.
+**What that left,** found by a tester, a model (`v-fleet-returning-ledger-strips-a-hosts-groups`): the successor was renewed with only the groups that both commands gave, which can be none.
+If the other row has the later command, its certificate now stays, and is renewed. The successor still wins if it lacks a subnet or an address, which that command did not give back.
 
-**Test.** `TestALostChangeOfGroupsRevokesNoHostWhoseRowHasChangedSince`.
+**Tests.** `TestALostChangeOfGroupsRevokesNoHostWhoseRowHasChangedSince` and `TestTheLaterOfTwoCopiesCommandsDecidesAHostsGroups`.

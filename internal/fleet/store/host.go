@@ -182,12 +182,29 @@ func (h *Host) hasSuccessorOf(other *Host) bool {
 	return blocks(h, other) && !blocks(other, other) && !blocks(h, h) && !blocks(other, h)
 }
 
+// overrules reports whether a command has set the groups of h since another copy of the row changed those, and no other right.
+func (h *Host) overrules(other *Host) bool {
+	ours, ourErr := h.Certs()
+	theirs, err := other.Certs()
+	return cmp.Or(ourErr, err) == nil && h.Source == Chosen && h.Grant.outranks(other.Grant) && h.Grant.Changed.After(other.Changed) &&
+		slices.Equal(h.Current.Addrs, other.Current.Addrs) && pki.CoversButForGroups(newest(theirs), newest(ours))
+}
+
 // merge adds what another copy of the row knows. Revocation is never undone.
 func (h *Host) merge(other *Host) {
 	if other.Membership != nil && (h.Membership == nil || !h.Changed.After(other.Changed)) {
 		h.Membership = other.Membership
 	}
-	if other.hasSuccessorOf(h) || other.Changed.After(h.Changed) && !h.hasSuccessorOf(other) {
+	takeTheirs, overruled := other.Changed.After(h.Changed), false
+	switch {
+	case other.hasSuccessorOf(h):
+		overruled = h.overrules(other)
+		takeTheirs = !overruled
+	case h.hasSuccessorOf(other):
+		overruled = other.overrules(h)
+		takeTheirs = overruled
+	}
+	if takeTheirs {
 		h.Certificate, h.Current, h.Source, h.Prepared = other.Certificate, other.Current, other.Source, other.Prepared
 	}
 	if other.Changed.After(h.Changed) {
@@ -211,5 +228,8 @@ func (h *Host) merge(other *Host) {
 		} else {
 			h.Issued = append(h.Issued, theirs)
 		}
+	}
+	if current := h.entry(h.Current.Fingerprint); overruled { // it stays on the blocklist, and is renewed
+		current.Blocked, current.Withheld = false, true
 	}
 }

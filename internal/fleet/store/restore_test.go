@@ -214,3 +214,39 @@ func TestALostChangeOfGroupsRevokesNoHostWhoseRowHasChangedSince(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLaterOfTwoCopiesCommandsDecidesAHostsGroups(t *testing.T) {
+	now := pkitest.NotBefore.Add(time.Hour)
+	sign := func(group string, subnets ...string) []cert.Certificate {
+		return pkitest.NewCA("ca").Issue(pkitest.Host{Name: "gw", Networks: []string{"10.0.0.7/24"}, Groups: []string{group}, UnsafeNetworks: subnets}).Certs
+	}
+	const lan = "192.168.1.0/24"
+	first := sign("render", lan)
+	row := func(at time.Time, certs []cert.Certificate) *Host {
+		h := &Host{Membership: &Membership{}}
+		h.Assign(first, pkitest.NotBefore, Chosen)
+		h.SetGrant(certs[0].Groups(), at)
+		h.Assign(certs, at, Chosen)
+		h.Issued[0].Blocked = len(h.Issued) > 1
+		return h
+	}
+	for name, c := range map[string]struct {
+		setAgain        time.Time
+		successor, want []cert.Certificate
+	}{
+		"later":                       {now.Add(time.Second), sign("gpu", lan), first},
+		"earlier":                     {now.Add(-time.Second), sign("gpu", lan), sign("gpu", lan)},
+		"after a subnet was lost too": {now.Add(time.Second), sign("gpu"), sign("gpu")},
+	} {
+		for _, order := range [][]int{{0, 1}, {1, 0}, {0, 1, 1, 0}} {
+			copyOf := func(i int) *Host { return []*Host{row(c.setAgain, first), row(now, c.successor)}[i] }
+			h := copyOf(order[0])
+			for _, i := range order[1:] {
+				h.merge(copyOf(i))
+			}
+			if i := h.Find(first[0]); h.ShutOut() || h.Current.Fingerprint != pki.Fingerprint(c.want[0]) || !i.Blocked && !i.Withheld {
+				t.Errorf("with the groups set again %s, the order %v gives %+v of %+v", name, order, h.Current, h.Issued)
+			}
+		}
+	}
+}
