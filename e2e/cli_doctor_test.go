@@ -53,3 +53,40 @@ func TestCLITellsAUserWithoutPermissionSo(t *testing.T) {
 		}
 	}
 }
+
+func TestCLIDoctorFindsARouteThatTakesOverlayIPv6(t *testing.T) {
+	t.Parallel()
+	o := software(t, ours)
+	o.Cert.IPv6 = true
+	_, nodes := newFleet(t, lab.Options{}, o, o)
+	a, b := nodes[0], nodes[1]
+	a.reach(b, patience)
+	wantOutput(t, a.command(0, "doctor"), "^ok +No route keeps")
+	runIn(t, a.Host.Machine, "ip route add %s dev eth0", b.Host.Overlay6)
+	wantOutput(t, a.command(0, "doctor"), "^warn .* does not route "+b.Host.Overlay6.String())
+}
+
+func TestCLIDoctorFindsSettingsThatTheMachineRefuses(t *testing.T) {
+	t.Parallel()
+	_, nodes := newFleet(t, lab.Options{}, software(t, ours))
+	a := nodes[0]
+	doctor := func(settings lab.Settings) (string, error) {
+		check(t, a.Configure(settings))
+		return a.Host.Run(t.Context(), a.Binary(), "doctor", "--config", a.ConfigPath())
+	}
+	sound := lab.Settings{
+		"stats.type": "prometheus", "stats.path": "/metrics", "stats.interval": "10s", "stats.listen": a.Host.Overlay.String() + ":8080",
+		"lighthouse.am_lighthouse": true, "lighthouse.serve_dns": true, "lighthouse.dns.host": a.Host.Underlay().String(),
+		"tun.dev": lab.TUN, "local_api.control.group": "root",
+	}
+	_, err := doctor(sound)
+	check(t, err)
+	check(t, a.Stop())
+	_, err = doctor(sound) // with no device, and so no overlay address
+	check(t, err)
+	out, err := doctor(lab.Settings{"tun.dev": "eth0", "stats.listen": "192.0.2.9:8080", "lighthouse.dns.host": "192.0.2.10", "local_api.control.group": "no-such-group"})
+	wantOutput(t, out, "^FAIL .*tun.dev: eth0", "^FAIL .*stats.listen: 192.0.2.9", "^FAIL .*lighthouse.dns: 192.0.2.10", "^FAIL .*local_api.control.group")
+	if err == nil {
+		t.Error("doctor exits 0")
+	}
+}

@@ -2,11 +2,15 @@ package daemon
 
 import (
 	"context"
+	"fmt"
 	"net/netip"
 	"time"
 
 	"laneway/internal/api"
+	"laneway/internal/config"
 	"laneway/internal/doctor"
+	"laneway/internal/nebulaapi"
+	"laneway/internal/tun"
 )
 
 // Preflight checks a configuration against this machine, with no daemon.
@@ -25,6 +29,16 @@ func Preflight(ctx context.Context, path string) ([]api.Finding, error) {
 	plan.Host.Offloads = []api.Offload{{Key: "listen.gso", On: cfg.Listen.GSO}}
 	if !cfg.Tun.Disabled {
 		plan.Host.Device, plan.Host.MTU, plan.Host.RouteMTU = cfg.Tun.Dev, cfg.Tun.MTU, routeMTU(cfg.Tun)
+		if err := tun.CheckName(cfg.Tun.Dev); err != nil {
+			plan.Mistakes = append(plan.Mistakes, fmt.Errorf("tun.dev: %w", err))
+		}
+	}
+	plan.Mistakes = append(plan.Mistakes, nebulaapi.CheckGroups(cfg.LocalAPI)...)
+	if cfg.Stats.Type == config.StatsPrometheus {
+		plan.Services = append(plan.Services, doctor.Service{Key: "stats.listen", Addr: cfg.Stats.Listen})
+	}
+	if c := cfg.Lighthouse; c.AmLighthouse && c.ServeDNS {
+		plan.Services = append(plan.Services, doctor.Service{Key: "lighthouse.dns", Addr: c.DNS.String()})
 	}
 	for _, h := range cfg.StaticHosts {
 		for _, remote := range h.Remotes {

@@ -22,7 +22,13 @@ type Plan struct {
 	Remotes  []netip.Addr // where it would send
 	Mark     uint32
 	Warnings []string
+	Services []Service
+	// Mistakes are the settings that this machine is known to refuse.
+	Mistakes []error
 }
+
+// Service is a TCP address at which the daemon would listen, and the key that sets it.
+type Service struct{ Key, Addr string }
 
 // Machine makes the checks that need neither a daemon nor its configuration.
 func Machine() []api.Finding {
@@ -43,6 +49,15 @@ func Preflight(p Plan) ([]api.Finding, error) {
 	found := []api.Finding{check("config").ok("The configuration loads.")}
 	for _, w := range p.Warnings {
 		found = append(found, check("config").is(api.Warning, "correct it, then check with: laneway -config PATH -test -strict", "%s", w))
+	}
+	mistakes := slices.Clone(p.Mistakes)
+	for _, s := range p.Services {
+		if err := tryService(p.Host, s.Addr); err != nil {
+			mistakes = append(mistakes, fmt.Errorf("%s: %w", s.Key, err))
+		}
+	}
+	for _, err := range mistakes {
+		found = append(found, check("config").is(api.Failure, "correct that setting", "This machine would refuse %v.", err))
 	}
 	found = append(found, certificate(p.Host), Kernel(p.Host), listenPort(p.Host.Listen))
 	if p.Host.MTU > 0 {
@@ -81,6 +96,25 @@ func listenPort(addr netip.AddrPort) api.Finding {
 	}
 	_ = conn.Close() // nothing was sent
 	return c.ok("UDP port %d is free.", addr.Port())
+}
+
+// tryService listens at another port of the address, since the daemon that this one will replace may hold its own.
+func tryService(h api.Host, hostPort string) error {
+	addr, err := net.ResolveTCPAddr("tcp", hostPort)
+	if err != nil {
+		return err
+	}
+	ip := addr.AddrPort().Addr().Unmap()
+	if h.MTU > 0 && slices.ContainsFunc(h.Networks, func(n netip.Prefix) bool { return n.Addr() == ip }) {
+		return nil // it comes with the device
+	}
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: addr.IP, Zone: addr.Zone})
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return fmt.Errorf("%s is not an address of this host", ip)
+	} else if err != nil {
+		return err
+	}
+	return l.Close()
 }
 
 // overlap looks for a local network within the overlay. An interface with the host's own overlay address is a running daemon's.

@@ -33,8 +33,10 @@ func Routes(s *api.Status, mark uint32, sends func(netip.AddrPort) bool) api.Fin
 	}
 	var astray []netip.Addr
 	for _, p := range s.Peers {
-		if addr := p.Addrs[0]; inOverlay(s.Host, addr) && linkTo(addr, 0) != device.Attrs().Index {
-			astray = append(astray, addr)
+		for _, addr := range p.Addrs {
+			if inOverlay(s.Host, addr) && linkTo(addr, 0) != device.Attrs().Index {
+				astray = append(astray, addr)
+			}
 		}
 	}
 	if len(astray) > 0 {

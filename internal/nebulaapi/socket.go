@@ -60,6 +60,21 @@ func (s *Server) listen(c config.LocalSocket) (net.Listener, error) {
 	return l, nil
 }
 
+// CheckGroups returns an error for each socket whose group this machine lacks.
+func CheckGroups(c config.LocalAPI) (errs []error) {
+	check := func(key string, s config.LocalSocket) {
+		if !s.Enabled || s.Group == "" {
+			return
+		}
+		if _, err := groupID(s.Group); err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", key, err))
+		}
+	}
+	check("local_api.control.group", c.Control)
+	check("local_api.info.group", c.Info)
+	return errs
+}
+
 func groupID(name string) (int, error) {
 	number := name
 	if group, err := user.LookupGroup(name); err == nil {

@@ -19,6 +19,20 @@ const (
 // kernelName cuts a name to what the kernel keeps of it.
 func kernelName(name string) string { return name[:min(len(name), unix.IFNAMSIZ-1)] }
 
+func asTUN(link netlink.Link) (*netlink.Tuntap, bool) {
+	device, ok := link.(*netlink.Tuntap)
+	return device, ok && device.Mode == netlink.TUNTAP_MODE_TUN
+}
+
+// CheckName fails if an interface of another kind has the name. A TUN device may be that of a daemon which has yet to stop.
+func CheckName(name string) error {
+	link, _ := netlink.LinkByName(kernelName(name)) // nil if there is none
+	if _, ok := asTUN(link); name != "" && link != nil && !ok {
+		return fmt.Errorf("%s exists, and is not a TUN device", link.Attrs().Name)
+	}
+	return nil
+}
+
 // openFirstQueue never joins a device in use: the kernel would let a second
 // daemon add queues to it, and take a share of the first one's packets.
 func (d *Device) openFirstQueue(name string) error {
@@ -26,8 +40,8 @@ func (d *Device) openFirstQueue(name string) error {
 	err := d.addQueue(name, unix.IFF_MULTI_QUEUE|unix.IFF_TUN_EXCL)
 	if errors.Is(err, unix.EBUSY) {
 		link, _ := d.netlink.LinkByName(name)
-		existing, ok := link.(*netlink.Tuntap)
-		if !ok || existing.Mode != netlink.TUNTAP_MODE_TUN || existing.Queues+existing.DisabledQueues > 0 {
+		existing, ok := asTUN(link)
+		if !ok || existing.Queues+existing.DisabledQueues > 0 {
 			return fmt.Errorf("device %s is already in use: %w", name, err)
 		}
 		err = d.addQueue(name, uint16(existing.Flags)&unix.IFF_MULTI_QUEUE)
