@@ -131,6 +131,18 @@ func TestCtlRefusesTheSocketOfAnotherDaemon(t *testing.T) {
 	first.awaitCtl("identity", "renamed")
 }
 
+func TestCtlReloadsTheBlocklistOfAConfigWithAMistake(t *testing.T) {
+	t.Parallel()
+	_, a, b := newPair(t, lab.Options{}, ours, ours)
+	a.serveCtl()
+	check(t, a.Reload())
+	a.awaitCtl("identity", "name")
+	a.reach(b, patience)
+	check(t, a.Configure(lab.Settings{"pki.blocklist": []string{a.peer(b).Certificate.Fingerprint}, "cipher": "rot13"}))
+	_, err := a.Host.Run(t.Context(), a.Binary(), "ctl", "-config", a.ConfigPath(), "reload")
+	wantOutput(t, fmt.Sprint(err), "only the blocklist has grown, by 1", "cipher")
+}
+
 func TestAnAddressThatTwoHostsUseHasNoIdentity(t *testing.T) {
 	t.Parallel()
 	l := lab.ForTest(t, lab.Options{Hosts: 3})

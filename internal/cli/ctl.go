@@ -84,21 +84,29 @@ func ctlSocket(ctx context.Context, configPath string) (string, error) {
 	if configPath = cmp.Or(configPath, beside); configPath == "" {
 		return nebulaapi.DefaultSocket, nil
 	}
-	file, err := config.Load(configPath)
-	if err != nil {
-		return "", err
+	file, mistake := config.Load(configPath)
+	if mistake == nil {
+		return socketOf(ctx, configPath, file.Config)
 	}
-	control, path := file.Config.LocalAPI.Control, nebulaapi.DefaultSocket
-	if own := file.Config.Control.Socket; own != "" {
+	// The daemon must still hear of a reload, which applies new blocklist entries whatever else is wrong.
+	if path, err := socketOf(ctx, configPath, config.Salvage(configPath)); err == nil {
+		return path, nil
+	}
+	return "", mistake
+}
+
+func socketOf(ctx context.Context, configPath string, cfg *config.Config) (string, error) {
+	control, path := cfg.LocalAPI.Control, nebulaapi.DefaultSocket
+	if own := cfg.Control.Socket; own != "" {
 		path = nebulaapi.DefaultFor(own)
 	}
 	if path = cmp.Or(control.Path, path); path == "" || !control.Enabled {
 		return "", fmt.Errorf("%s gives ctl no socket: set local_api.control.enabled and local_api.control.socket", configPath)
 	}
-	own, err := pki.Read(file.Config.PKI) // of which the key may be closed to this user
+	own, err := pki.ReadCerts(cfg.PKI.Cert)
 	switch {
-	case len(own.Certs) > 0:
-		err = checkDaemon(ctx, path, own.Certs)
+	case err == nil:
+		err = checkDaemon(ctx, path, own)
 	case control.Path != "":
 		err = nil
 	}

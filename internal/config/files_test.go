@@ -163,3 +163,13 @@ func TestEachFileIsReadOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestSalvageReadsWhatAMistakeLeaves(t *testing.T) {
+	dir := writeTree(t, map[string]string{"a.yml": "cipher: rot13\ncontrol: {socket: /run/x/a.sock}", "b.yml": "pki: ["})
+	if got := Salvage(dir).Control.Socket; got != "/run/x/a.sock" {
+		t.Errorf("the socket is %q", got)
+	}
+	if got := Salvage(filepath.Join(dir, "b.yml")); got.Control.Socket != "" || got.PKI.Cert != "" {
+		t.Errorf("a file that is not YAML gave %+v", got)
+	}
+}

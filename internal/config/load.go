@@ -40,6 +40,23 @@ func Load(path string) (*File, error) {
 	return f, err
 }
 
+// Salvage returns what can be read of a configuration that Load refuses. It leaves out each file that is not YAML.
+// The result is not validated, and no daemon may run by it.
+func Salvage(path string) *Config {
+	paths, _ := findFiles(&report{}, path) // Load reports the failures
+	sources, _ := readFiles(path, paths)
+	sources = slices.DeleteFunc(sources, func(s source) bool {
+		_, err := read(&report{}, path, []source{s})
+		return err != nil
+	})
+	if len(sources) > 0 {
+		if f, err := read(&report{}, path, sources); err == nil {
+			return f.Config
+		}
+	}
+	return Default()
+}
+
 // readFiles fails if any file cannot be read, and still returns the others.
 func readFiles(root string, paths []string) (sources []source, failure error) {
 	size := 0
