@@ -214,6 +214,18 @@ func TestCLIOnAFrozenOrDeadDaemon(t *testing.T) {
 	a.command(0, "status")
 }
 
+func TestCommandsKnowAPeerByItsDNSName(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, lab.Options{})
+	lighthouse := s.addLighthouse(ours, lab.DaemonOptions{Settings: lab.Settings{"lighthouse.dns.suffix": "farm.internal"}})
+	s.add("files", ours, lab.DaemonOptions{}).reach(lighthouse, patience)
+	a := s.add("a", ours, lab.DaemonOptions{})
+	a.command(0, "ping", "-c", "1", "files.farm.internal")
+	wantOutput(t, a.command(0, "status", "files.farm.internal"), "^files .* runs laneway")
+	wantOutput(t, a.command(1, "status", "files.elsewhere"), "no tunnel to a peer named")
+	wantOutput(t, a.command(0, "close", "files.farm.internal"), "files")
+}
+
 func TestPingByNameWaitsForTheLighthouse(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {

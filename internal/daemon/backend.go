@@ -36,6 +36,7 @@ func (b *backend) Status(ctx context.Context, q api.Query) (*api.Status, error) 
 		runtime.GC()
 		runtime.GC() // a sync.Pool lets go only at the second
 	}
+	q.Peer = b.unqualify(ctx, q.Peer)
 	var seen *rawSample
 	if q.Sample > 0 {
 		var err error
@@ -110,6 +111,23 @@ func (b *backend) resolve(ctx context.Context, peer string) (api.Peer, error) {
 		return api.Peer{}, fmt.Errorf("%d peers are named %q, so use an address, such as %s or %s", len(found), peer, found[0].Addrs[0], found[1].Addrs[0])
 	}
 	return found[0], nil
+}
+
+// unqualify replaces a peer's name that has a DNS suffix by its address, as only the lighthouses know the suffix. It returns anything else as it is.
+func (b *backend) unqualify(ctx context.Context, peer string) string {
+	if _, err := netip.ParseAddr(peer); err == nil || !strings.Contains(peer, ".") {
+		return peer
+	}
+	if _, err := b.resolve(ctx, peer); !errors.Is(err, errNoPeerNamed) {
+		return peer
+	}
+	waiting, cancel := context.WithTimeout(ctx, api.DefaultTimeout/3)
+	defer cancel()
+	addr, err := b.parts.lookUp(waiting, peer, b.settings.current.Load().cfg.Lighthouse.Hosts)
+	if err != nil {
+		return peer
+	}
+	return addr.String()
 }
 
 // addressOf asks the lighthouses, until the deadline, for a name that no peer has.
@@ -201,7 +219,7 @@ func pingReply(addr netip.Addr, results []lanes.PingResult) *api.Ping {
 }
 
 func (b *backend) ClosePeer(ctx context.Context, peer string) (*api.Closed, error) {
-	known, err := b.resolve(ctx, peer)
+	known, err := b.resolve(ctx, b.unqualify(ctx, peer))
 	if err != nil {
 		return nil, err
 	}
