@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"laneway/internal/api"
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
 )
@@ -62,10 +60,7 @@ func TestOneConnectionThatFillsASlowPathIsNamed(t *testing.T) {
 	_, a, b := newPair(t, lab.Options{Path: lab.Path{Rate: 10 * lab.Mbit, Queue: 20 * time.Millisecond}}, ours, ours)
 	a.reach(b, patience)
 	defer startLoad(t, a.v4(), b.v4(), oneTransfer, traffic.UDPOptions{}).finish()
-	time.Sleep(8 * time.Second)
-	var symptom error
-	if shown := a.command(0, "status", "host1"); !strings.Contains(shown, "lanes.stripe") {
-		symptom = errors.New(shown)
-	}
-	knownbug.Sometimes(t, "slow-full-path-is-not-named", symptom)
+	time.Sleep(4 * time.Second) // so that slow start's long queue is forgotten
+	wantOutput(t, a.awaitVerdict(b, "one_connection", "^Sending").Fix, `set lanes\.stripe`)
+	b.awaitVerdict(a, "one_connection", "^Receiving")
 }

@@ -446,7 +446,7 @@ A model that wrote none of these changes read each, and ran the old form where t
 |---|---|---|
 | The two in `sim/stripe_test.go`, and the reload in `TestTuningOneJobOnManyLanes` | Already restored | `TestTransfersKeepToOneLaneWhereStripingGainsNothing` passes 30 seeds |
 | `TestTransferResumesInTimeAfterALongerOutage` | Already restored | As strict. Its bug showed on 30 seeds of 30 |
-| `TestTuningOneJobOnManyLanes` at 10 Mbit/s | **Fails 2 of 30** | The faster path hid [an open bug](bugs/slow-full-path-is-not-named.md) |
+| `TestTuningOneJobOnManyLanes` at 10 Mbit/s | **Fails 2 of 30** | The faster path hid [a bug](bugs/slow-full-path-is-not-named.md) |
 | `TestASeriesIsTakenAsItsDatagramsWouldBe` with 120 seeds | **Fails on 75 and 99** | The same bytes are delivered, but an Ack's ranges differ. With `Acks.Crowded` off, no seed with streams below 240 differs. So GRO changes only where an early Ack falls, which nothing promises. It stays at 60, and **a redraw can fail it** |
 | `TestNebulaThatGoesBackToItsTunnelAtOnceLosesNothing`, `TestEarlyDataOutlivesTheOldTunnelsStragglers` | **Each loses 5 of 15** | Both are among [the cases that the wire leaves undecided](bugs/closed-tunnel-takes-the-top-rank.md#what-is-left), where a drop keeps the order. Not restored |
 | `TestNeitherSideOfASharedPathStarves` at 70% | **`wan/late` has 65%** | A share of speed, and none of the five promises. Not restored |

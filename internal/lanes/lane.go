@@ -28,6 +28,8 @@ type lane struct {
 	queued, full mono.Time
 	// queuedShare is how much of the last few seconds it had that queue for.
 	queuedShare float64
+	// heldShare is how much of the last second or so a queue on its path has held its window back.
+	heldShare float64
 	// transfers is load.Bulk at the last sample, and joined when that last rose.
 	transfers int
 	joined    mono.Time
@@ -106,6 +108,13 @@ func (l *lane) loss() float64 { return min(1, l.recentLost/max(1, l.recentSent))
 // isQueued and isFull outlast the lull that follows each of TCP's losses.
 func (l *lane) isQueued(now mono.Time) bool { return now.Sub(l.queued) < 2*slowInterval }
 func (l *lane) isFull(now mono.Time) bool   { return now.Sub(l.full) < slowInterval }
+
+// showsFull is for status. A slow lane has too few probes to show the short queue that its window keeps, but the window measures that itself.
+func (l *lane) showsFull(now mono.Time) bool {
+	return l.isQueued(now) || l.isHeld() && now.Sub(l.sampled) < slowInterval
+}
+
+func (l *lane) isHeld() bool { return l.heldShare > usuallyHeld }
 
 // isNewlyLoaded reports whether a transfer or a path is so new that a queue could have overflowed before it was seen to stand.
 func (l *lane) isNewlyLoaded(now mono.Time) bool {
@@ -279,6 +288,9 @@ func (l *lane) progress(p wire.Progress, fullSize int, delay time.Duration, now 
 // A queue under 1/slightQueue of the round trip does not show that a path limits a transfer, unless a window or marks keep it so short.
 const slightQueue = 20
 
+// A window meets a queue in most rounds on a full path, and in about one of a hundred on another.
+const usuallyHeld = 0.5
+
 // sample brings the rates up to now, and returns how many datagrams have gone either way since the last call.
 // Only the trains that go with heavy flows keep a path's delay up to date.
 func (l *lane) sample(heavy bool, now mono.Time) (moved uint64) {
@@ -294,17 +306,31 @@ func (l *lane) sample(heavy bool, now mono.Time) (moved uint64) {
 	l.transfers = l.load.Bulk
 	gain := path.Gain(span, 2*slowInterval)
 	l.queuedShare *= 1 - gain
+	l.sampleWindow(span, now)
+	lasting := l.isHeld()
 	if marked := l.recentMarked > fullLoss*max(1, l.recentSent); marked || heavy && l.path != nil && l.path.Delay.Standing() {
 		l.queued = now
-		if marked || l.path.Delay.Queue() >= l.path.RTT.Smoothed/slightQueue || l.Window().Open {
-			l.queuedShare += gain
-		}
+		lasting = lasting || marked || l.path.Delay.Queue() >= l.path.RTT.Smoothed/slightQueue || l.Window().Open
+	}
+	if lasting {
+		l.queuedShare += gain
 	}
 	// Loss that is only presumed, after a late report, or that was another path's, shows no limit of this one.
 	if l.queued == now || l.loss() > fullLoss && l.droppedAt > max(l.movedAt, now.Add(-slowInterval)) {
 		l.full = now
 	}
 	return moved
+}
+
+func (l *lane) sampleWindow(span time.Duration, now mono.Time) {
+	gain := path.Gain(span, slowInterval)
+	l.heldShare *= 1 - gain
+	if l.load.Bulk == 0 {
+		return
+	}
+	if window := l.Window(); window.Active(now) && window.Queued() {
+		l.heldShare += gain
+	}
 }
 
 // memory covers a round trip, as TCP sends in bursts that far apart.

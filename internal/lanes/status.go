@@ -183,7 +183,7 @@ func (k *driver) laneStatus(l *lane, now mono.Time) LaneStatus {
 	traffic, load := l.Traffic(), l.load
 	s := LaneStatus{
 		Number: l.number, State: k.state(l), TxBytes: traffic.TxBytes, RxBytes: traffic.RxBytes,
-		Flows: load.Bulk + load.Chatty, Full: l.isQueued(now), ECNFault: l.ecn.fault, TxLost: l.lost,
+		Flows: load.Bulk + load.Chatty, Full: l.showsFull(now), ECNFault: l.ecn.fault, TxLost: l.lost,
 	}
 	window := l.Window()
 	if s.TxRepaired = window.Repaired; window.Open && load.Bulk > 0 {

@@ -161,7 +161,7 @@ func (s *summary) summarise(now mono.Time) mono.Time {
 	msg := wire.Summary{Condition: s.host.Condition(), Bottlenecks: uint8(s.bottlenecks(now)), Lost: lost}
 	for _, l := range s.lanes {
 		msg.Lanes = append(msg.Lanes, wire.LaneSummary{
-			Full: l.isQueued(now), Flows: uint8(min(l.load.Bulk+l.load.Chatty, 0x7f)), Loss: uint16(l.loss() * wire.LossScale), Lost: uint32(l.lost),
+			Full: l.showsFull(now), Flows: uint8(min(l.load.Bulk+l.load.Chatty, 0x7f)), Loss: uint16(l.loss() * wire.LossScale), Lost: uint32(l.lost),
 		})
 	}
 	s.tell(&msg, now)
@@ -204,7 +204,7 @@ func (s *summary) bottlenecks(now mono.Time) int {
 			continue
 		}
 		busy, queued = busy+1, queued+l.queuedShare
-		if l.isQueued(now) {
+		if l.showsFull(now) {
 			paths = append(paths, l.path)
 		}
 	}
