@@ -166,6 +166,11 @@ func (f *failover) Draw(n int, need path.Need, now mono.Time) (paths []*path.Pat
 	switch need {
 	case path.Replace, path.Explore:
 		seekers, n = f.puncher.seekersPaths(n, now)
+		for _, route := range f.manager.Finds(now) {
+			if p := f.paths.Get(route, guess); !p.InUse && f.pairs.affordable(p, now) {
+				seekers = append(seekers, p)
+			}
+		}
 		// Our pool is too small for them all. Its part leads to the listen port, which may be all that the peer's firewall admits.
 		wider := f.puncher.widening(now)
 		seekers = append(seekers, f.paths.Unopened(f.greeting.peer.SearchPorts, wider-wider/4, guess)...)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/underlay"
 )
 
 const (
@@ -80,11 +81,31 @@ func (m *Manager) mayHaveFailed() (lanes []int, fresh bool) {
 		case p.MayHaveFailed(m.now):
 			lanes, fresh = append(lanes, lane), fresh || since == 0
 		case since != 0:
+			if lane == 0 && m.failover.Overdue() {
+				m.keepFinds(since)
+			}
 			delete(m.probedSince, p)
 			m.do(Action{Kind: Recovered, Lane: lane, Since: since})
 		}
 	}
 	return lanes, fresh
+}
+
+// keepFinds notes the last paths to have answered a long search. The first word to get through may end it, with news of what left before the fault.
+func (m *Manager) keepFinds(since mono.Time) {
+	m.finds, m.findsLapse = nil, m.now.Add(ProofLife)
+	found := slices.DeleteFunc(m.answering(0, since), func(p *Path) bool { return p.InUse })
+	for _, p := range found[max(0, len(found)-firstRoundWidth):] {
+		m.finds = append(m.finds, p.Route)
+	}
+}
+
+// Finds returns their routes, for the first round of each search that follows soon.
+func (m *Manager) Finds(now mono.Time) []underlay.Path {
+	if now >= m.findsLapse || m.failover.Rounds > 1 {
+		return nil
+	}
+	return m.finds
 }
 
 // SilentSince reports whether nothing is known to have reached the peer since a time. A full queue may drop whole rounds of probes, and yet pass data.

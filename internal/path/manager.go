@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/underlay"
 )
 
 // Phase is how far a failover has come.
@@ -143,6 +144,9 @@ type Manager struct {
 	trial            trial
 	// tried is the paths that those searches have probed.
 	tried []*Path
+	// finds is the routes that the last search found in vain, which are worth trying again until findsLapse.
+	finds      []underlay.Path
+	findsLapse mono.Time
 	// opened is those that the next Step is to probe.
 	opened []*Path
 	// probedSince has, for each path in use that is being probed, since when.
@@ -223,7 +227,9 @@ func (m *Manager) Failover() *Search { return &m.failover }
 func (m *Manager) Tried() []*Path { return m.tried }
 
 // Forget ends the searches, as the paths that they tried are no longer to be had.
-func (m *Manager) Forget() { m.failover, m.assign, m.trial, m.tried = Search{}, Search{}, trial{}, nil }
+func (m *Manager) Forget() {
+	m.failover, m.assign, m.trial, m.tried, m.finds = Search{}, Search{}, trial{}, nil, nil
+}
 
 func (m *Manager) do(a Action) { m.actions = append(m.actions, a) }
 

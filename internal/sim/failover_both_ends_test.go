@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"testing"
@@ -47,6 +48,26 @@ func (s scene) strandStream(sender, receiver *sim.Host, sendersPort, receiversEa
 func TestSenderMovesAsSoonAsItsReceiverHasAWayBack(t *testing.T) {
 	withPair(t, false, func(s scene, a, b *sim.Host) {
 		flows := s.strandStream(b, a, 30, 2, func(*sim.Host) {})
+		s.run(promise)
+		s.stallsAtMost(second, flows)
+	})
+}
+
+// The first report to get through covers what left before the fault. That ends the sender's search, which must begin again.
+func TestSenderRemembersWhatItFoundBeforeALateReport(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		flows := s.strandStream(b, a, 30, 2, func(*sim.Host) {})
+		strand, found := s.Net.Tap, uint16(0)
+		s.Net.Tap = func(d sim.Datagram) bool { return d.From.Addr() == b.Public }
+		s.run(15 * ms)
+		s.Net.Tap = func(d sim.Datagram) bool {
+			works := strand(d)
+			if !works || d.From.Addr() != b.Public {
+				return works
+			}
+			found = cmp.Or(found, d.From.Port())
+			return d.From.Port() == found
+		}
 		s.run(promise)
 		s.stallsAtMost(second, flows)
 	})
