@@ -73,6 +73,20 @@ func TestAnUnnumberedHostLeavesADeadNextHop(t *testing.T) {
 	}
 }
 
+// The weights have the kernel choose the second.
+func TestADeadSecondGatewayOfALinkIsLeft(t *testing.T) {
+	forVersions(t, []string{ours, binaries.Latest}, func(t *testing.T, version string) {
+		a, b := shape{onA: `ip neighbour replace 169.254.0.2 dev eth0 lladdr $(ip -4 neighbour show 169.254.0.1 dev eth0 | cut -d' ' -f3)
+			ip route add 10.0.0.2 nexthop via 169.254.0.1 dev eth0 onlink nexthop via 169.254.0.2 dev eth0 onlink weight 255`}.start(t, ours, version)
+		a.reach(b, patience)
+		running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP)
+		time.Sleep(time.Second / 2)
+		check(t, a.shell("nft 'table ip dead { chain out { type filter hook postrouting priority 0; rt ip nexthop 169.254.0.2 drop; }; }'"))
+		time.Sleep(outage)
+		running.finish().onceInOrder().stallsAtMost(failoverLimit)
+	})
+}
+
 func TestAnUnnumberedHostMakesTunnelsBesideADeadNextHop(t *testing.T) {
 	t.Parallel()
 	for _, version := range []string{ours, binaries.Latest} {

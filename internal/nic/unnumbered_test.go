@@ -198,28 +198,40 @@ func TestSomePathTakesEachGatewayOfALink(t *testing.T) {
 	t.Parallel()
 	nstest.Enter(t)
 	plugIn(t, 1)
-	ip(t, "address add 10.0.0.1/24 dev eth0; route add default nexthop via 10.0.0.253 nexthop via 10.0.0.254")
+	const first, second = "10.0.0.253", "10.0.0.254"
+	ip(t, "address add 10.0.0.1/24 dev eth0; route add default nexthop via "+first+" nexthop via "+second)
 	links := lookAs(t, "0.0.0.0", config.Links{})
-	route := links.Routes(netip.MustParseAddrPort("203.0.113.1:4242"))[0]
-	missed := func() error {
+	hashedTo := func(gateway string) netip.Addr {
+		peer := netip.MustParseAddr("203.0.113.1")
+		for !strings.Contains(nstest.Run(t, fmt.Sprint("ip route get ", peer, " from 10.0.0.1 ipproto udp")), gateway) {
+			peer = peer.Next()
+		}
+		return peer
+	}
+	missed := func(peer netip.Addr) error {
 		var taken string
-		for route.Port = range 32 {
-			query := fmt.Sprint("ip route get 203.0.113.1 from 10.0.0.1 ipproto udp dport 4242 sport ", 61000+route.Port)
+		route := links.Routes(netip.AddrPortFrom(peer, 4242))[0]
+		for route.Port = range 48 {
+			query := fmt.Sprint("ip route get ", peer, " from 10.0.0.1 ipproto udp dport 4242 sport ", 61000+route.Port)
 			if route.ByHop(links.Hops(route, true)).Link != 0 {
 				query += " oif eth0"
 			}
 			taken += nstest.Run(t, query)
 		}
-		for _, gateway := range []string{"10.0.0.253", "10.0.0.254"} {
+		for _, gateway := range []string{first, second} {
 			if !strings.Contains(taken, gateway) {
 				return fmt.Errorf("no path takes %s", gateway)
 			}
 		}
 		return nil
 	}
-	knownbug.Always(t, "next-hops-are-left-to-the-kernel", missed())
-	if nstest.Run(t, "sysctl -q net.ipv4.fib_multipath_hash_policy=1"); missed() != nil {
-		t.Errorf("though ports are hashed, %v", missed())
+	if err := missed(hashedTo(second)); err != nil {
+		t.Error(err)
+	}
+	stuck := hashedTo(first)
+	knownbug.Always(t, "next-hops-are-left-to-the-kernel", missed(stuck))
+	if nstest.Run(t, "sysctl -q net.ipv4.fib_multipath_hash_policy=1"); missed(stuck) != nil {
+		t.Errorf("though ports are hashed, %v", missed(stuck))
 	}
 }
 

@@ -81,6 +81,10 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 		e = byKernel(hops, own, sourced.samePrefix(chosen) && (owner == nil || owner.Kind == Loopback))
 		e.hops, e.backups = e.nextHops(hops, sourced), e.backupHops(hops)
 	}
+	// Of one link's gateways, IPv4 gives the first to a datagram that is held, whichever its hash has chosen.
+	if e.link == 0 && e.cost != Gone && source.Is4() && len(hops) == 1 && len(sourced.Links) > 1 {
+		e.hops = []int{hops[0].Index, 0}
+	}
 	e.lends = own && e.cost < strayCost
 	// A route that must be held out of the overlay gets only one link, so it keeps the kernel's while that has a carrier.
 	if own && (e.unplugged || hops[0].Cost >= backupCost && !s.poolLoops(source, to)) {

@@ -1,6 +1,6 @@
 # Partly open: a route's dead next hop was not left unless the kernel hashed ports
 
-**Mended for hops on different links. Open for two gateways on one link.**
+**Mended for hops on different links. Partly open for two gateways on one link.**
 
 **Found by** a tester, which is a model: `core3-unnumbered-link-never-left`.
 
@@ -30,10 +30,22 @@ The links are asked only when a search or a third call needs them. Eight runs, o
 - Choosing in the sockets. That would change a live path's link unknown to the guard of order.
 - Trying one hop a round, from the second. A new tunnel with Nebula then took 2.8 s.
 
-**What is left.** A UDP socket can name a link but not a gateway, and the daemon changes no route. So no fix is possible for two gateways on one link, short of `fib_multipath_hash_policy=1`.
-By reading, a raw socket with `IP_HDRINCL` could name one, but it needs `CAP_NET_RAW` and has no segmentation offload, so it was not tried.
+**Two gateways on one link.** Each way to steer a datagram was tried on the kernel, 32 times, with the default hash.
+
+| Tried | Result |
+|---|---|
+| Other ports, DSCP or marks | One gateway took all |
+| **Holding it to the link, over IPv4** | **The link's first gateway took all, though the hash had chosen the second** |
+| A source route | Reaches each, but as the datagram's destination, and Linux drops it by default |
+| A raw socket with `IP_HDRINCL` | Reaches each. It needs `CAP_NET_RAW`, which the unit withholds, and has no segmentation offload |
+| `IPV6_NEXTHOP` | Refused |
+| IPv6 flow labels | Reach each. Not built: every send would have to carry the path's label, and a path has none |
+
+So over IPv4 a search now holds half its paths to such a link. A dead second gateway is left in 0.2 to 0.4 s by both kinds of peer, where nothing had passed. Where ports are hashed, lanes then lean to the first gateway.
+
+**What is left.** A dead first gateway that the hash has chosen, and any over IPv6, short of `fib_multipath_hash_policy=1`.
 A path that is held [to keep the pool out of the overlay](pool-enters-the-overlay.md) keeps to the first hop.
 
 **Tests.** `TestAPathMayBeHeldOnlyToAnEqualNextHop` (package nic). In `e2e`, `TestAnUnnumberedHostLeavesADeadNextHop` and `TestAnUnnumberedHostMakesTunnelsBesideADeadNextHop`.
 For a backup, `TestSomePathTakesAnUnnumberedBackup` and `TestAnUnnumberedBackupServesOnlyWhileTheOtherHopIsDead`.
-For a worse metric, `TestAnUnnumberedLinkBehindTheKernelsChoice` and `TestAnUnnumberedLinkOfAWorseMetricIsABackup`. `TestSomePathTakesEachGatewayOfALink` is expected to fail.
+For a worse metric, `TestAnUnnumberedLinkBehindTheKernelsChoice` and `TestAnUnnumberedLinkOfAWorseMetricIsABackup`. For one link, `TestADeadSecondGatewayOfALinkIsLeft`, and `TestSomePathTakesEachGatewayOfALink`, which is expected to fail for the first.
