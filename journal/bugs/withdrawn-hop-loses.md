@@ -17,6 +17,10 @@ Such loss is too little to move a lane, so it lasts, which is worse than 80 ms o
 This had been rejected, as a look between a `route delete` and its `route add` would stop traffic until the next look, 200 ms later. So the rest between looks is now a debt of up to a second: the first few of a burst
 are not put off, and a flood still gets five a second at most (`TestAFloodOfChangesEarnsFewLooks`). The repair of our own device keeps its 200 ms, so as not to race an operator who is replacing a route.
 
+**Two more attempts failed.**
+- Looking with no wait at all. On busy cores, 5 runs of 8 still lost 3 to 16 datagrams, where with 10 ms all lost 5 to 56. It was not kept, as it would often look between a `route delete` and its `route add`.
+- Getting an error from the send, so that the datagram could take another link. `IP_PKTINFO`, `IP_UNICAST_IF`, `SO_BINDTODEVICE` and a connected socket were tried, each with `IP_RECVERR`. All 32 sends of each succeeded, and only an ARP request left.
+
 **Extent.** A path loses if it is held when its route goes. Lanes are held from a failover until the route is down to one hop, and a tunnel with Nebula until it returns, which [over IPv6 it does not](ipv6-returns-to-a-dead-next-hop.md).
 A path is always held on a host with several numbered links, which lost 90 ms to a Laneway and 200 ms to a Nebula in three runs each, with the late look.
 No fix is possible short of a look-up with each send, as the kernel announces a change only after making it. Raising the route's metric first leaves the link a route, and lost nothing.
