@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net"
 	"testing"
 	"time"
 
@@ -16,18 +15,17 @@ func TestANameLeadsToItsHostThatIsRunning(t *testing.T) {
 	s := newSite(t, lab.Options{})
 	lighthouse := s.addLighthouse(ours, lab.DaemonOptions{Settings: lab.Settings{"lighthouse.serve_dns": true, "timers.connection_alive_interval": 1}})
 	leadsTo := func(want node) error {
-		return lighthouse.Host.Do(func() error {
-			conn, err := net.Dial("udp", "127.0.0.1:53")
-			if err != nil {
+		var reply *dns.Msg
+		eventually(t, patience, func() error { // a lighthouse that has just started may not be listening yet
+			return lighthouse.Host.Do(func() (err error) {
+				reply, err = dns.Exchange(new(dns.Msg).SetQuestion("db.", dns.TypeA), "127.0.0.1:53")
 				return err
-			}
-			defer conn.Close()
-			reply, _, err := new(dns.Client).ExchangeWithConn(new(dns.Msg).SetQuestion("db.", dns.TypeA), &dns.Conn{Conn: conn})
-			if err == nil && (len(reply.Answer) != 1 || dns.Field(reply.Answer[0], 1) != want.Host.Overlay.String()) {
-				err = fmt.Errorf("db is %v, and not %s", reply.Answer, want.Host.Name)
-			}
-			return err
+			})
 		})
+		if len(reply.Answer) != 1 || dns.Field(reply.Answer[0], 1) != want.Host.Overlay.String() {
+			return fmt.Errorf("db is %v, and not %s", reply.Answer, want.Host.Name)
+		}
+		return nil
 	}
 	add := func(name string) node {
 		n := s.add(name, ours, lab.DaemonOptions{Cert: lab.CertOptions{Name: "db"}})
@@ -37,12 +35,13 @@ func TestANameLeadsToItsHostThatIsRunning(t *testing.T) {
 	standby, primary := add("standby"), add("primary")
 
 	primary.Kill()
-	eventually(t, time.Minute, func() error { return leadsTo(standby) }) // its tunnel lasts for five
+	eventually(t, time.Minute, func() error { return leadsTo(standby) }) // its tunnel can last for five
+	lighthouse.upgrade()
+	check(t, leadsTo(standby))
 
 	check(t, standby.Pause()) // so that it does not call again
 	check(t, lighthouse.Stop())
 	check(t, lighthouse.Start())
-	lighthouse.status()
 	check(t, leadsTo(standby))
 	check(t, standby.Resume())
 }

@@ -119,6 +119,9 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		PeerChanged: func(peer *pki.Peer, up bool) {
 			if up {
 				p.dns.PeerUp(peer)
+				if p.mesh.IsSilent(peer.Addrs[0]) { // as an inherited tunnel can be
+					p.dns.PeerSilent(peer)
+				}
 				p.met(peer)
 			} else {
 				p.dns.PeerDown(peer)

@@ -176,6 +176,9 @@ func (s *Server) Addr() netip.AddrPort {
 // PeerUp records a connected peer. Of two with one name, the newer certificate wins.
 func (s *Server) PeerUp(peer *pki.Peer) { s.zone.up(peer, mono.Now()) }
 
+// PeerSilent says that a connected peer has stopped answering, until WeighRivals finds otherwise.
+func (s *Server) PeerSilent(peer *pki.Peer) { s.zone.setPresence(peer, silent) }
+
 // PeerDown withdraws a peer's certificate. Its name goes on resolving for a week.
 func (s *Server) PeerDown(peer *pki.Peer) { s.zone.down(peer, mono.Now()) }
 
@@ -187,7 +190,7 @@ func (s *Server) WeighRivals(isSilent func(*pki.Peer) (bool, error)) {
 		case err != nil:
 			return
 		case is:
-			s.zone.setPresence(peer, silent)
+			s.PeerSilent(peer)
 		default:
 			s.zone.setPresence(peer, answering)
 		}

@@ -373,6 +373,8 @@ type Tunnel struct {
 	Watched bool
 	// Suspect says that it was being tested, as the peer may be out of reach.
 	Suspect bool
+	// Silent says that such a test, or a poll, was overdue.
+	Silent bool
 	// Alias is the address from which a Nebula peer answers what is sent to AliasOf.
 	Alias, AliasOf netip.AddrPort
 	// RelaySalt gives the indexes of its relay entries, and RelayLapsed says that one has expired that Nebula may still use.

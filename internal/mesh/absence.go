@@ -104,3 +104,9 @@ func absent(t *hostmap.Tunnel) bool {
 	p := livenessOf(t)
 	return p.polls > missedPolls && p.polledAfter == t.Activity().Heard
 }
+
+// markAbsent has a host count as absent until it is next heard.
+func markAbsent(t *hostmap.Tunnel) {
+	p := livenessOf(t)
+	p.polls, p.polledAfter = missedPolls+1, t.Activity().Heard
+}

@@ -74,7 +74,7 @@ func (m *Mesh) saveTunnel(t *hostmap.Tunnel, saver *plane.Saver, now mono.Time) 
 	saved := handover.Tunnel{
 		Cert: saveCert(t), OwnVersion: uint8(t.Own.Cert.Version()), OwnFingerprint: t.Own.Fingerprint,
 		Unconfirmed: t.Stage() == hostmap.Unconfirmed, Closing: t.Stage() == hostmap.Closing, Age: now.Sub(t.Created), RTT: t.RoundTrip(),
-		Session: saver.Session(t.Tunnel), Suspect: t.Suspect(),
+		Session: saver.Session(t.Tunnel), Suspect: t.Suspect(), Silent: suspect(t),
 	}
 	saved.ConfirmedAfter = max(0, t.ConfirmedAt.Sub(t.Created))
 	m.nebulaPaths.SaveTunnel(t, &saved, now)
@@ -201,6 +201,9 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 	if saved == &of.Tunnels[0] && !saved.Closing {
 		h.plane.SetPrimary(pt, now)
 		pt.SetSuspect(saved.Suspect)
+		if saved.Silent {
+			markAbsent(t)
+		}
 	}
 	if t.Laneway() {
 		return h.lanes.Inherit(pt, &saved.Session, peer.Name, now)

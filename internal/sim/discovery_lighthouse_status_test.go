@@ -37,6 +37,20 @@ func TestALighthouseShowsADeadHostAsSilentAndThenForgetsIt(t *testing.T) {
 	})
 }
 
+func TestAnUpgradedLighthouseStillShowsASilentHostUntilItIsHeard(t *testing.T) {
+	eachClient(t, func(s scene, lighthouse, host *sim.Host) {
+		s.startAll()
+		s.run(15 * second)
+		s.Net.Tap = func(sim.Datagram) bool { return false }
+		s.run(40 * second)
+		s.upgrade(lighthouse)
+		s.want(lighthouse.Peer(host).Suspect, "the upgrade has the silent host listed as well")
+		s.Net.Tap = nil
+		s.run(11 * second)
+		s.want(lighthouse.Peer(host).Peer != nil && !lighthouse.Peer(host).Suspect, "the host has not come back")
+	})
+}
+
 func TestALighthouseKeepsAHostThatReportsRarelyThroughAnOutage(t *testing.T) {
 	eachClient(t, func(s scene, lighthouse, host *sim.Host) {
 		host.Config.Lighthouse.Interval = time.Hour

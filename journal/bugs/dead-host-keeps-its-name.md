@@ -18,7 +18,8 @@ Every 2 s the daemon asks which hosts that share a name are silent. A lighthouse
 | The host that connected last, as in 0.2.0 | An old server's new tunnel took the name from its replacement |
 
 **A wrong turn.** The first version took a failed question for an answer, so a stop could store a silent host as running.
+The next tester found that an upgrade forgot who was silent, and so gave the name back for 10 to 18 s (`v-fleet-upgrade-gives-a-dead-host-its-name-back`). That is now handed over, which mends status too.
 
 **Cost.** The name moves 32 s after the death, where 0.2.0 moved it as soon as the standby connected. It follows [status](dead-host-looks-well.md), and is as late where that is.
 
-**Tests.** `TestASilentHostGivesItsNameToOneThatAnswers`, `TestARestartLeavesANameWithTheHostThatWasRunning` and `TestANameLeadsToItsHostThatIsRunning`. Both scripts pass.
+**Tests.** `TestASilentHostGivesItsNameToOneThatAnswers`, `TestARestartLeavesANameWithTheHostThatWasRunning`, `TestANameLeadsToItsHostThatIsRunning` and `TestAnUpgradedLighthouseStillShowsASilentHostUntilItIsHeard`. The scripts pass.
