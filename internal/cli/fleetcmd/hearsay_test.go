@@ -1,7 +1,9 @@
 package fleetcmd
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -243,4 +245,34 @@ func TestAWiderCertificateInTheDirectoryIsBlockedWhileALighthouseIsDown(t *testi
 	r.put("pc.crt", wider)
 	_, _ = r.serve().try("status") // which fails, as south is awaited
 	north.await("refusing it", func() bool { return !north.admits(certIn(t, wider)) })
+}
+
+func TestALostMachinesGrantSparesTheNextHostOfItsName(t *testing.T) {
+	t.Parallel()
+	for _, known := range []bool{true, false} {
+		t.Run(fmt.Sprint("the grant is known by then: ", known), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t).serve()
+			north, peer := r.lighthouse(), r.add("peer").start()
+			backup, lost := r.backUp(), r.add("pc", "--groups", "render").cert()
+			r.run("groups", "pc", "gpu")
+			if peer.await("refusing the first certificate", func() bool { return !peer.admits(lost) }); !known {
+				peer.stop()
+			}
+			heard := func() bool { return r.policy().Grants.Find(addrOf(lost), "pc") != nil }
+			r.restoreWithoutLedger(backup, north)
+			if r.awaitSigning(); known {
+				peer.await("heard", heard)
+			}
+			pc := r.add("pc", "--groups", "admin").cert()
+			if !known {
+				peer.launch()
+				peer.await("heard", heard)
+			}
+			r.put("blocklist.yml", strings.Repeat("ab", 32)) // so that the directory is read again
+			if p := r.policy(); p.Blocks(pc) || p.Expels(pc) || !p.Expels(lost) {
+				t.Errorf("the new host is blocked: %t, and the grants are %+v", p.Blocks(pc), p.Grants)
+			}
+		})
+	}
 }

@@ -134,13 +134,21 @@ func (a *authority) enrol(tx *store.Tx, h *store.Host, trust *store.Trust, e *ed
 
 // lease finds the highest free address. "laneway init" gives out the lowest, and knows nothing of the database.
 func (a *authority) lease(tx *store.Tx, network netip.Prefix, rules *policy.Rules) (netip.Addr, error) {
+	told, err := tx.Hearsay()
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	// An ephemeral host may have left a role behind, and a machine that a restore has lost its grant.
+	encumbered := func(addr netip.Addr) bool {
+		return rules.IsLighthouse(addr) || slices.Contains(rules.Relays, addr) || len(told.Grants[addr]) > 0
+	}
 	starts := []netip.Addr{broadcast(network).Prev()}
 	if hint := a.leaseFrom.Load(); hint != nil {
 		starts = slices.Insert(starts, 0, *hint)
 	}
 	for _, top := range starts {
 		addr, err := tx.FreeAddress(top, network.Addr().Next())
-		for err == nil && (rules.IsLighthouse(addr) || slices.Contains(rules.Relays, addr)) { // a role that an ephemeral host has left behind
+		for err == nil && encumbered(addr) {
 			addr, err = tx.FreeAddress(addr.Prev(), network.Addr().Next())
 		}
 		if err != nil {

@@ -141,6 +141,9 @@ func (tx *Tx) settleGrants(told *Hearsay) error {
 		}
 		for _, h := range keys {
 			if g := told.grantFor(h.Machine()); g.outranks(h.Grant) && !h.Revoked {
+				if m := h.Membership; m != nil && !m.Adopted && m.Since.After(g.Changed) { // its token is the later word
+					g = &Grant{h.Current.Groups, m.Since}
+				}
 				h.Grant = g
 				if err := tx.PutHost(h); err != nil {
 					return err
