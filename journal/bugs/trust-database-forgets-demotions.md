@@ -15,6 +15,7 @@ A policy says when each other CA was added, so a host can tell one that is trust
 The authority gets them from the ledgers, or any host that still has the earlier policy.
 
 Refusing that policy was not chosen. A host cannot tell a lost grant from one of a machine that a blocklist has revoked since, and it would [stop gossip after a rollback](authority-rollback-stops-gossip.md).
-The cost: until it reaches the authority, a host refuses such a machine's replacement if that has its name and address, and was given the lost group within 5 minutes.
+We first accepted that such a host would refuse that machine's next key, if it was signed within 5 minutes and had another group. A tester, a model, met that at once (`v-fleet-kept-grant-refuses-a-new-key`).
+`cert sign` now gives that key a later grant.
 
-**Tests.** `TestGossipUndoesNoDemotion`, `TestTrustDatabaseUndoesNoDemotionThatAHostKnowsOf`, `TestTrustDatabaseKeepsOutTheCertificatesThatAreNotOnRecord`, `TestAPolicyFromAnOldDatabaseOnlyRevokesUntilTheAuthorityHasSeenTheHosts`.
+**Tests.** `TestGossipUndoesNoDemotion`, `TestTheGrantOfAListedKeySparesTheMachinesNextOne`, `TestTrustDatabaseUndoesNoDemotionThatAHostKnowsOf`, `TestTrustDatabaseKeepsOutTheCertificatesThatAreNotOnRecord`, `TestAPolicyFromAnOldDatabaseOnlyRevokesUntilTheAuthorityHasSeenTheHosts`.

@@ -431,3 +431,19 @@ func TestCertSignDemotesTheNextKeyOfAJoinedMachine(t *testing.T) {
 		t.Error("the new certificate is refused")
 	}
 }
+
+func TestTheGrantOfAListedKeySparesTheMachinesNextOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	pc := r.add("pc", "--groups", "x").cert()
+	r.run("groups", "pc", "gpu")
+	kept := r.policy().Grants
+	r.put("blocklist.yml", pki.Fingerprint(certIn(t, r.run("export", "pc"))))
+	if p := r.policy(); len(p.Grants) > 0 || !p.HasLost(pc, kept, nil) {
+		t.Fatalf("the policy has the grants %+v, and a host would keep %+v", p.Grants, kept)
+	}
+	r.sign("--name", "pc", "--networks", pc.Networks()[0].String(), "--groups", "gpu,render", "--out-crt", r.file("next.crt"), "--out-key", r.file("next.key"))
+	if p, next := r.policy(), certIn(t, read(t, r.file("next.crt"))); p.HasLost(next, kept, nil) || p.Expels(next) || p.Blocks(next) {
+		t.Errorf("the next key is refused, under the grants %+v", p.Grants)
+	}
+}

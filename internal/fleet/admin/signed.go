@@ -119,6 +119,9 @@ func (a Admin) Assign(ctx context.Context, certs []cert.Certificate) (warnings [
 			return errors.New("this very certificate has been signed before, and is blocked: choose another --duration")
 		}
 		h.Prepared = prepared
+		if err := a.outdateGrants(tx, h, certs[0]); err != nil {
+			return err
+		}
 		if joined, err = hasJoined(tx, h); err != nil || !joined {
 			return err
 		}
@@ -136,6 +139,18 @@ func (a Admin) Assign(ctx context.Context, certs []cert.Certificate) (warnings [
 		_, err = a.confirmAll(ctx)
 	}
 	return warnings, err
+}
+
+// outdateGrants gives a key a grant of its own if its certificate is backdated to before that of a revoked key of its machine.
+// The policy has no more of that one, but hosts may have kept it.
+func (a Admin) outdateGrants(tx *store.Tx, h *store.Host, c cert.Certificate) error {
+	keys, err := tx.HostsAt(h.Current.Addrs[0])
+	if h.Grant == nil && slices.ContainsFunc(keys, func(k *store.Host) bool {
+		return k.Machine() == h.Machine() && k.ShutOut() && k.Grant != nil && !c.NotBefore().After(k.Grant.Changed)
+	}) {
+		h.SetGrant(c.Groups(), a.Now())
+	}
+	return err
 }
 
 // prepare has a ledger store certificates that are for a known key of a machine which has joined, and reports whether they are.
