@@ -79,7 +79,7 @@ func (w *writer) pace(c *sendBatch, now mono.Time) {
 	default:
 		w.inner = c.datagrams(w.inner[:0])
 		for _, d := range w.inner {
-			if !pc.keep(queue, d, c, &w.plane.pacers) {
+			if !pc.keep(queue, d, c, w.plane) {
 				w.plane.drop(DropPacing, 1)
 				pc.bucket.Dropped++
 			}
@@ -121,14 +121,19 @@ func (w *writer) sendPaced(pc *pacer, c *sendBatch, now mono.Time) {
 }
 
 // keep adds one datagram of a batch to a queue, if there is room.
-func (pc *pacer) keep(queue *[]*sendBatch, datagram []byte, of *sendBatch, all *pacers) bool {
+func (pc *pacer) keep(queue *[]*sendBatch, datagram []byte, of *sendBatch, p *Plane) bool {
+	all := &p.pacers
 	var b *sendBatch
 	if n := len(*queue); n > 0 {
 		b = (*queue)[n-1]
 	}
 	if b == nil || b.path != of.path ||
 		b.cost()+float64(len(datagram)) > pc.bucket.Burst() || len(b.data)+len(datagram) > wire.MaxGSOBytes {
-		if n := len(*queue); n >= pc.bucket.Room() || n >= sureBursts && all.bursts.Load() >= maxAllBursts {
+		room := pc.bucket.MostRoom() // a move can hold half a second
+		if queue == &pc.queue {
+			room = pc.bucket.Room()
+		}
+		if n := len(*queue); n >= room || n >= sureBursts && int(all.bursts.Load()) >= p.TableLimit(maxAllBursts*wire.MaxGSOBytes)/wire.MaxGSOBytes {
 			return false
 		}
 		b, _ = bursts.Get().(*sendBatch)
@@ -170,6 +175,7 @@ func (w *writer) drain(pc *pacer, now mono.Time) mono.Time {
 	}
 	h.left = nil
 	pc.queue, h.former, h.held, h.holding, h.cut = append(h.former, h.held...), nil, nil, false, false
+	pc.bucket.Stretch(len(pc.queue))
 	return w.drain(pc, now)
 }
 

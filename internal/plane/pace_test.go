@@ -55,3 +55,30 @@ func TestPacingQueueIsBounded(t *testing.T) {
 	}
 	s.expectLost(int(dropped))
 }
+
+func TestAMoveHoldsMoreThanThePacingQueueAndLosesNothing(t *testing.T) {
+	w, p := newPair(t, false)
+	s := newStream(p.a, p.b)
+	p.ab.SetDrain(300 * ms)
+	s.send(1)
+	p.ab.SetPath(p.b.via(1))
+	for range 600 { // a third of the pace
+		s.send(20)
+		w.pass(ms)
+		w.flow()
+	}
+	w.pass(time.Second)
+	w.flow()
+	s.expectLost(0)
+}
+
+func TestAPausedSendersBacklogIsPacedAndLosesNothing(t *testing.T) {
+	w, p := newPair(t, false)
+	s := newStream(p.a, p.b)
+	s.send(1)
+	w.pass(2500 * ms)
+	s.send(7000)
+	w.pass(time.Second)
+	w.flow()
+	s.expectLost(0)
+}

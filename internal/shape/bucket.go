@@ -19,6 +19,8 @@ const (
 	burstTime  = 200 * time.Microsecond
 	// queueTime is the longest wait. It covers BBR's overshoot on a 20 ms round trip.
 	queueTime = 60 * time.Millisecond
+	// longestQueue is for a backlog that has built up while nothing could leave, and so is no sign of too high a rate.
+	longestQueue = 4 * queueTime
 )
 
 // Cost returns that of some datagrams, with so many bytes in all.
@@ -38,6 +40,8 @@ type Bucket struct {
 	Pacing
 	credit float64
 	filled mono.Time
+	// stretched is the value of Sent until which there is more room than usual.
+	stretched float64
 }
 
 // earns returns the credit for a time.
@@ -46,8 +50,18 @@ func (b *Bucket) earns(d time.Duration) float64 { return b.Rate * fullCost * d.S
 // Burst returns the cost to send in one go.
 func (b *Bucket) Burst() float64 { return max(leastBurst, b.earns(burstTime)) }
 
-// Room returns how many bursts may wait: never more than queueTime / burstTime.
-func (b *Bucket) Room() int { return int(b.earns(queueTime) / b.Burst()) }
+// Room returns how many bursts may wait.
+func (b *Bucket) Room() int {
+	return min(int((b.earns(queueTime)+max(0, b.stretched-b.Sent)*fullCost/2)/b.Burst()), b.MostRoom())
+}
+
+// MostRoom bounds Room. It is never more than longestQueue / burstTime.
+func (b *Bucket) MostRoom() int { return int(b.earns(longestQueue) / b.Burst()) }
+
+// Stretch makes room for a backlog of so many bursts. That shrinks by one for each two that leave.
+func (b *Bucket) Stretch(bursts int) {
+	b.stretched = max(b.stretched, b.Sent+2*float64(bursts)*b.Burst()/fullCost)
+}
 
 // Refill brings the credit up to now. It is told whether datagrams have waited since the last call.
 func (b *Bucket) Refill(waiting bool, now mono.Time) {
@@ -55,6 +69,10 @@ func (b *Bucket) Refill(waiting bool, now mono.Time) {
 		b.Rate = firstRate
 	}
 	elapsed := max(0, now.Sub(b.filled)) // threads' readings of the clock arrive out of order
+	// The host may have been paused, with its device's queue filling.
+	if b.filled != 0 && elapsed >= queueTime {
+		b.Stretch(int(b.earns(min(elapsed, longestQueue)) / b.Burst()))
+	}
 	b.filled = b.filled.Add(elapsed)
 	// Room for a second burst makes up for a late alarm.
 	b.credit = min(b.credit+b.earns(elapsed), 2*b.Burst())
