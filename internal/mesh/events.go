@@ -36,7 +36,7 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 		if m.table.Primary(e.Addr) == nil && !m.dialer.Start(e.Addr, dial.ForData, 0, now) {
 			m.plane.Abandon(e.Addr, now, now)
 		}
-	case plane.EventConfirmed, plane.EventMessage, plane.EventLaneControl, plane.EventRoamed, plane.EventActive, plane.EventOvertaken, plane.EventUnvalidated, plane.EventReturned:
+	case plane.EventConfirmed, plane.EventMessage, plane.EventLaneControl, plane.EventRoamed, plane.EventActive, plane.EventOvertaken, plane.EventUnvalidated, plane.EventReturned, plane.EventUnheard:
 		if t := m.table.Find(e.Tunnel); t != nil {
 			m.handleSealed(t, e, now)
 		}
@@ -81,6 +81,8 @@ func (m *Mesh) handleSealed(t *hostmap.Tunnel, e plane.Event, now mono.Time) {
 		m.replaceOvertaken(t, now)
 	case e.Kind == plane.EventUnvalidated:
 		m.validator.begin(t, now)
+	case e.Kind == plane.EventUnheard:
+		m.liveness.verify(t, hostmap.Unheard, now)
 	default:
 		t.Controller().Handle(t, e, now)
 	}

@@ -99,6 +99,21 @@ func IsAck(b []byte) bool {
 	return ok && b[l4+13] == ACK && len(b) == l4+int(b[l4+12]>>4)*4
 }
 
+// BareAck is the fields of a packet for which IsAck is true.
+type BareAck struct {
+	Seq, Ack uint32
+	Window   uint16
+}
+
+// ParseAck returns false for any other packet.
+func ParseAck(b []byte) (BareAck, bool) {
+	if !IsAck(b) {
+		return BareAck{}, false
+	}
+	l4, _ := tcpHeaderAt(b)
+	return BareAck{be.Uint32(b[l4+4:]), be.Uint32(b[l4+8:]), be.Uint16(b[l4+14:])}, true
+}
+
 // IsTCP reports whether b looks like a TCP segment, without parsing it.
 func IsTCP(b []byte) bool {
 	_, ok := tcpHeaderAt(b)

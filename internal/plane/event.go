@@ -41,6 +41,8 @@ const (
 	EventUnvalidated
 	// EventReturned says that data has come on a Tunnel that a Nebula had left. It counts as stragglers until ProveReturn.
 	EventReturned
+	// EventUnheard says that a packet is waiting until Tunnel's peer has been heard.
+	EventUnheard
 )
 
 // Event is something for the control plane. Its Tunnel may since have been removed.

@@ -36,6 +36,7 @@ type Ingress struct {
 	fragments  fragments
 	unfinished unfinished
 	stranded   stranded
+	shut       shutWindows
 	adopting   int // see adoptReads
 	supers     superPackets
 	overflows  *bound.Counts
@@ -128,6 +129,7 @@ func (q *Ingress) sweep(now mono.Time) {
 	defer q.mu.Unlock()
 	q.last = nil
 	q.stranded.sweep(now)
+	q.shut.sweep(now)
 	maps.DeleteFunc(q.flows, func(_ packet.Flow, f *flow) bool {
 		return !f.waits() && (now.Sub(f.seen) > ingressFlowIdle || f.tunnel == nil || f.tunnel.removed.Load())
 	})

@@ -41,6 +41,9 @@ type Saver struct {
 // Flush sends or delivers whatever is waiting for a timer, but not for a marker. No other thread may use the Plane again.
 func (p *Plane) Flush(now mono.Time) {
 	defer p.guard.Flush((*device)(p.timers.in))
+	for p.timers.out.releaseUpdates(true, now) != mono.Never {
+		continue
+	}
 	p.emptyCaps(now)
 	for i, due := 0, now; i < maxFlushes && due != mono.Never; i++ {
 		due = max(p.expireQueues(due), due.Add(flushStep))

@@ -29,6 +29,9 @@ func (o *Outbound) offer(q *Ingress, b []byte, now mono.Time) {
 	if offset != u.next {
 		o.admitUnfinished(q, now)
 	}
+	if o.holdsUpdate(q, b, now) {
+		return
+	}
 	var info packet.Info
 	if !more || offset != u.next || packet.Parse(ip, &info) != nil || info.L4 == len(ip) {
 		o.admitUnfinished(q, now)

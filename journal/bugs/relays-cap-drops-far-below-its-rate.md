@@ -8,6 +8,10 @@
 [Making up for a late alarm](busy-host-drops-under-its-cap.md) gives that thread the credit, but not the time.
 
 **Fix.** Frames leave from the thread that read them, if none of their channel waits, and the cap's unused time covers them and all that does.
-A host's own packets still wait for the timer. They are fewer, and no run showed such drops.
+Beside eight busy loops on four cores, the relay then dropped nothing in two runs of 10 s, against 85 and 91 frames.
+
+**What is left.** A channel that has once had to wait stays with that thread until it has caught up. With a build and tests on the same cores, or three such fleets, the relay still dropped tens of thousands.
+Queueing frames in batches, and not sleeping between turns, were each tried once at that load: 15,673 and, with both, 82,307 drops against 54,892. That shows nothing, so neither was kept.
+A host's own packets also still wait for the timer, and lost up to 33 there.
 
 **Test.** `TestFramesWithinARelaysCapDoNotWaitForItsTimer`, in `internal/plane`.

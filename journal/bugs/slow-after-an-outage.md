@@ -15,7 +15,7 @@ With the two later ones it now waited at most 0.8 s, in the 6 runs that ended wi
 | Nebula | 6 s after a cut of 7 s | We never saw its retry. Its kernel has had all our acknowledgements, so only a made-up or doubled packet could wake it |
 | A host whose own daemon was down | By reading, the same | Nobody saw its retries, or answered them |
 
-Any other Laneway sender is [fixed](#fixed-the-timeout-no-longer-grows), unless [its window was shut](shut-window-waits-out-an-outage.md).
+Any other Laneway sender is [fixed](#fixed-the-timeout-no-longer-grows). If [its window was shut](shut-window-waits-out-an-outage.md), that takes a Laneway at the reader's end, and an outage of both directions.
 
 A path that dies just after Nebula's pause (K24) is [another bug](pause-passes-for-a-round-trip.md).
 
