@@ -72,9 +72,11 @@ func (w *Monitor) read(v View, now mono.Time) mono.Time {
 		unfair := !g.moved && data > 2+pr.ledger.Tolerance()*(came+data)
 		offered := max(0, data)
 		// The gaps may be the replies to a whole search. They show only as it ends, if it does so on the path in use.
-		if g.moved || w.searching() || w.tests.silentAt > g.last.DataHeard {
+		disturbed := g.moved || w.searching() || w.tests.silentAt > g.last.DataHeard
+		if disturbed {
 			offered = 0
 		}
+		l.limited = w.intake.rate != 0 && v.Refused != g.last.Refused
 		l.weigh(v.Counters, g.last, offered, span, now)
 		if l.outward && unfair {
 			l.stray += data
@@ -84,6 +86,7 @@ func (w *Monitor) read(v View, now mono.Time) mono.Time {
 		} else if offered > 0 && w.light() && !w.strained(now) { // too little comes for one reading to show more
 			w.current.SuspectLoss(1)
 		}
+		w.reviewIntake(v, offered, span, disturbed, now)
 		w.readLengths(v, int(data), unfair, now)
 		g.outage = w.tests.silent
 		fade := 1 - path.Gain(span, memory/2)

@@ -18,6 +18,8 @@ type load struct {
 	// stray is a fading count of what is known to be lost in the other direction. It voids the excuse until voided.
 	stray  float64
 	voided mono.Time
+	// limited says that the intake is dropping segments, and so stands in for the queue.
+	limited bool
 	// filling is the last conclusion.
 	filling bool
 }
@@ -40,12 +42,12 @@ func (l *load) weigh(s, last plane.Counters, missed float64, span time.Duration,
 
 // fills brings the conclusion up to date. A delay that comes with no rise in the rate is others' queue, or a longer route.
 func (l *load) fills(rtt *path.RTT, now mono.Time) bool {
-	if rtt.Known && rtt.Latest-rtt.Min >= standingQueue {
+	if rtt.Known && rtt.Latest-rtt.Min >= standingQueue || l.limited {
 		l.queued = now
 	}
 	if l.stray > maxStray {
 		l.stray, l.voided = 0, now.Add(2*lightInterval)
 	}
-	l.filling = rtt.Queued() && l.latest >= nearPeak*l.peak && l.rate*nearPeak > l.calmPeak && now >= l.voided
+	l.filling = (rtt.Queued() || l.limited) && l.latest >= nearPeak*l.peak && l.rate*nearPeak > l.calmPeak && now >= l.voided
 	return l.filling
 }

@@ -67,6 +67,8 @@ const (
 	Proved
 	// Pace sets the pacer's Rate.
 	Pace
+	// Intake limits the peer's transfers to Rate, or with 0 lifts the limit.
+	Intake
 )
 
 // Action is one thing to do.
@@ -120,6 +122,7 @@ type Monitor struct {
 	load     load
 	pace     pace
 	plateau  plateau
+	intake   intake
 	failover failover
 	failback failback
 }

@@ -65,6 +65,8 @@ type rig struct {
 	deaf             bool
 	overflow         float64
 
+	// intake is the limit on what Nebula sends, or 0.
+	intake float64
 	// moves counts those that the peer has followed, and failovers all that were forced.
 	moves, failovers int
 	lines            []line
@@ -199,6 +201,8 @@ func (r *rig) act() {
 			r.note("OVERDUE")
 		case compat.Pace:
 			r.view.Pacing.Rate = a.Rate
+		case compat.Intake:
+			r.intake = a.Rate
 		case compat.Proved:
 		}
 	}

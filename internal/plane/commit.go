@@ -326,6 +326,8 @@ func (in *Inbound) dispatch(d *datagram, now mono.Time) {
 		in.plane.notify(Event{Kind: EventMessage, Tunnel: t, Header: d.Header, Body: bytes.Clone(d.body), From: d.from, Stamp: d.stamp})
 	case t.Laneway(): // which stamps all its data
 		t.dropData(DropBadHeader, 1, now)
+	case t.nebula.intake.refuses(d.body, d.stamp):
+		in.plane.drop(DropWindowQueue, 1)
 	default:
 		in.packet(d, d.body, false, now)
 	}

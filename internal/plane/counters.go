@@ -24,6 +24,8 @@ type Counters struct {
 	// FullCame rises when they are about as long as any of late, which had LongestCame bytes.
 	FullCame    uint32
 	LongestCame int
+	// Refused counts the segments that were over the rate of SetIntake.
+	Refused uint32
 	// LongSent rises when long datagrams leave, and Longest is the longest of late.
 	LongSent uint32
 	Longest  int
@@ -93,6 +95,7 @@ func (t *Tunnel) Counters() Counters {
 		BytesOut: traffic.TxBytes, BytesIn: traffic.RxBytes, FullCame: t.nebula.long.full.Load(), LongestCame: int(t.nebula.long.longest.Load()),
 	}
 	s.Came, s.Lost = t.Gaps()
+	s.Refused = t.nebula.intake.refused.Load()
 	pc.mu.Lock()
 	defer pc.mu.Unlock()
 	s.LongSent, s.Longest, s.Pacing = pc.long.count, pc.long.longest, pc.bucket.Pacing

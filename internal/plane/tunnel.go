@@ -94,6 +94,7 @@ type nebulaSession struct {
 	// cameBefore and lostBefore are its Gaps in earlier processes.
 	cameBefore, lostBefore uint32
 	long                   longCame
+	intake                 intake
 	unproved               bool // see SetUnproved; it belongs to the control goroutine
 	// takenUp is when the peer was first known to have it.
 	takenUp instant

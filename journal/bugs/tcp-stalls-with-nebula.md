@@ -1,11 +1,11 @@
-# Open: TCP with a Nebula peer can stall for over 3 s
+# Partly open: TCP with a Nebula peer can stall for over 3 s
 
 **Found by** `check-dead-paths-from-nebula` and earlier chaos runs ([K23](../closing-check-4.md)): 15 times in 1,143 faults, for up to 11.9 s, while the pair's UDP went on. CI erased these stalls from its record, or left their cases out.
 
 | Case | Why | Test, an expected failure |
 |---|---|---|
 | A dead path takes Nebula's acknowledgement | Nebula does not repeat it, and only a made-up packet could draw another. TCP waits for its own timeout | `TestLostAcknowledgementDoesNotWaitForTCPsTimeout`, with Nebula |
-| Transfers fill the pair's one path | The queue drops some connection's every retry. Nebula repeats none | `TestALinkComesAndGoesUnderFullTransfersWithNebula`, which holds UDP to 3 s |
+| Transfers fill the pair's one path | The queue drops some connection's every retry. Nebula repeats none. This is now [much rarer](#keeping-the-queue-from-overflowing) | `TestALinkComesAndGoesUnderFullTransfersWithNebula`, which holds UDP to 3 s |
 | A degraded path takes the retries, or a new connection or one just after an outage loses two | The next retry is at 3 s or later | `TestPromisesHoldInChaos` |
 
 The chaos test counts under this name only stalls of under 15 s in pairs with Nebula: those of the last row, and any of curl, rsync and iperf3.
@@ -35,7 +35,7 @@ The fault starts all the timers together, and Linux rounds them to the same tick
 | Runs that failed | 5 | 3 |
 
 **What is not.** With no fault the queue drops 7.5% of retries, whether the receiver is Laneway (137 of 1,831) or Nebula (118 of 1,572). Three in a row then came in 2 runs of 6, and in none of 14 with Nebula, where that rate predicts one or two.
-Those segments never reach us, so we cannot repeat them, and we may not acknowledge them. A receiver could only keep the queue from filling, by dropping or delaying packets that have arrived. That was not built.
+Those segments never reach us, so we cannot repeat them, and we may not acknowledge them. A receiver could only keep the queue from filling, by dropping or delaying packets that have arrived.
 [Earlier attempts](../stock-stalls.md) made the failover itself quicker.
 
 ## The script fails without a fault, and without Laneway
@@ -48,3 +48,28 @@ Those 2 runs of 6 left a doubt that our receiver made the stalls. So `--control`
 | Nebula 1.11.1 | 24 | 4 | 8.0 s |
 
 So no failover, however quick, can make this script pass every time: the load alone fails it in about one run of eight. The faults take the first retry too, and with them 16 runs of 30 failed, by up to 7.8 s.
+
+## Keeping the queue from overflowing
+
+The receiver can drop segments in the queue's place, and unlike the queue it can spare retries. That is TCP's usual signal, and nothing is made up or changed.
+
+`plane/intake.go` holds all of a Nebula's data to a rate, by dropping only a transfer's new, long segments. One that repeats, or follows 100 ms of silence, always passes. They count as `window_queue`.
+`compat/intake.go` sets that rate at 0.9 of what came, once the tunnel has filled a queue evenly for 0.75 s and lost 3% to it. It rises while nothing is lost, and is cut again at 1.5%.
+If three cuts in a row do not help, the loss is someone else's, and the limit rests for 10 s or more. A tunnel with over 1,000 datagrams on their way has none.
+
+The script, with the variants side by side on four busy cores:
+
+| Receiver | With faults: runs over 3 s | Longest | Mbit/s | With none: longest | Mbit/s |
+|---|---|---|---|---|---|
+| Before | 5 of 16 | 7.9 s | 14.5 to 16.2 | 2.0 s | 16.8 to 17.8 |
+| A prototype that was told a rate of 12 or 16 Mbit/s | 0 of 8 | 1.0 s | | | |
+| A burst of 5 ms and cuts to 0.85 | 0 of 6 | 1.9 s | 8.5 to 11.7 | 0.9 s | 10.5 to 13.1 |
+| **Kept:** 20 ms, and 0.9 | 0 of 14 | 2.1 s | 11.0 to 13.6 | 1.8 s | 12.8 to 14.9 |
+
+With the third row's settings, in one run each: BBR stalled for 1.8 s against 3.9 s, and paths of 4 Mbit/s for 10 s against 61 s.
+
+**Cost.** Those transfers are about a fifth slower, and so slower than between two Nebulas. Where the limit cannot help, it slows them for about 3 s before each rest.
+
+**What is left.** The first and third cases, a transfer's first two seconds, and paths so slow that windows cannot shrink any more. For the first, the only packet that would draw another acknowledgement is a second copy of one that Nebula has delivered, which promise 1 forbids.
+
+**Tests.** `TestNebulasTransfersAreKeptFromOverflowingTheirQueue` in `e2e`, and `intake_test.go` in `internal/compat` and `internal/plane`.

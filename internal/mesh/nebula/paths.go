@@ -119,6 +119,7 @@ func (n *Paths) release(t *hostmap.Tunnel) {
 		s.spare.Moved()
 	}
 	s.step.Stop()
+	t.SetIntake(0)
 	t.UnexpectProbes(s.prefix)
 	delete(n.byPrefix, s.prefix)
 	delete(n.silent, t)
@@ -206,6 +207,8 @@ func (n *Paths) act(t *hostmap.Tunnel, a compat.Action, now mono.Time) {
 		n.leadSpares(t, now)
 	case compat.Pace:
 		t.SetRate(a.Rate)
+	case compat.Intake:
+		t.SetIntake(a.Rate)
 	}
 }
 

@@ -1,0 +1,103 @@
+package compat
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+)
+
+const (
+	// The intake is judged after each intakeSpan, or longer if that has had under intakeSample datagrams.
+	intakeSpan   = 750 * time.Millisecond
+	intakeSample = 200
+	// A queue that drops under heavyOverflow seldom takes three retries in a row. A limit aims for half of that.
+	heavyOverflow = 0.03
+	// With over maxIntakeFlight datagrams on their way, windows are wide enough to repair loss with no timeout.
+	maxIntakeFlight = 1000
+	// A full path delivers evenly: in no reading less than evenShare of its mean.
+	evenShare = 0.7
+	// A limit is intakeCut of what came. After maxIntakeCuts in a row the loss is not the peer's doing, and the limit rests.
+	intakeCut     = 0.9
+	maxIntakeCuts = 3
+	intakeRest    = 10 * time.Second
+	// Windows that are as small as they can be follow no limit, so none is under intakeFloor of what comes.
+	intakeFloor = 0.5
+	// It rises by intakeRise times the number of spans in a row that have lost next to nothing.
+	intakeRise = 0.005
+)
+
+// intake finds a rate that keeps the peer's transfers from overflowing their queue.
+type intake struct {
+	// rate is in bytes a second, or 0 for no limit.
+	rate       float64
+	cuts, calm int
+	rest       path.Backoff
+	sum        arrivals
+}
+
+// arrivals sums some readings of the way back.
+type arrivals struct {
+	span                         time.Duration
+	bytes, came, missed, refused float64
+	// least and most are the extremes of the readings' rates, and filled is the time for which the tunnel was filling a queue.
+	least, most float64
+	filled      time.Duration
+}
+
+func (a *arrivals) rate() float64 { return a.bytes / a.span.Seconds() }
+func (a *arrivals) loss() float64 { return a.missed / (a.came + a.missed) }
+
+// overflow reports whether the peer's own data has kept a queue full, and lost much to it.
+func (a *arrivals) overflow() bool {
+	return a.loss() >= heavyOverflow && 2*a.filled >= a.span && a.least >= evenShare*a.rate()
+}
+
+// reviewIntake takes a reading, in which some data was missed. One of a move or a search says nothing of any queue.
+func (w *Monitor) reviewIntake(v View, missed float64, span time.Duration, disturbed bool, now mono.Time) {
+	in, last := &w.intake, &w.gaps.last
+	if disturbed {
+		in.sum = arrivals{}
+		return
+	}
+	a, bytes := &in.sum, float64(v.BytesIn-last.BytesIn)
+	rate := bytes / span.Seconds()
+	if a.most = max(a.most, rate); a.span == 0 || rate < a.least {
+		a.least = rate
+	}
+	a.span, a.bytes, a.missed = a.span+span, a.bytes+bytes, a.missed+missed
+	a.came, a.refused = a.came+float64(v.Came-last.Came), a.refused+float64(v.Refused-last.Refused)
+	if w.load.filling {
+		a.filled += span
+	}
+	if a.span < intakeSpan || a.came < intakeSample && a.span < 4*intakeSpan {
+		return
+	}
+	before := in.rate
+	if in.judge(w.current.RTT.Smoothed, now); in.rate != before {
+		w.do(Action{Kind: Intake, Rate: in.rate})
+	}
+	in.sum = arrivals{}
+}
+
+func (in *intake) judge(rtt time.Duration, now mono.Time) {
+	switch a := &in.sum; {
+	case in.rate == 0:
+		if a.came >= intakeSample && a.overflow() && a.came/a.span.Seconds()*rtt.Seconds() < maxIntakeFlight && now >= in.rest.At {
+			in.rate, in.cuts, in.calm = intakeCut*a.rate(), 1, 0
+		}
+	case a.refused == 0 && !a.overflow() || a.most < evenShare*in.rate: // the transfers have ended, or something else holds them back
+		in.rate = 0
+	case a.loss() < heavyOverflow/2:
+		if in.cuts = 0; a.loss() < heavyOverflow/8 {
+			in.calm++
+		}
+		in.rate *= 1 + intakeRise*float64(in.calm)
+	case in.cuts < maxIntakeCuts:
+		in.rate, in.cuts, in.calm = max(intakeCut*min(in.rate, a.most), intakeFloor*a.rate()), in.cuts+1, 0
+	default:
+		in.rate = 0
+		in.rest.Forgive(holdDown, now)
+		in.rest.Fail(nil, intakeRest, holdDown, now)
+	}
+}
