@@ -185,8 +185,7 @@ func TestBusyHostRenewsBehindANebulaRelayWithoutLoss(t *testing.T) {
 	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 3000, Sizes: []int{1200}, Linger: 2 * time.Second})
 	renew(a, relay, a)
 	time.Sleep(1500 * time.Millisecond)
-	// On starved cores the relay may still drop a few. A hold that fails loses a round trip at least, which is 600.
-	knownbug.Sometimes(t, "relay-hold-overflows", untracedLoss(running.finish(), 0, 500, a, b))
+	check(t, untracedLoss(running.finish(), 0, 0, a, b))
 	if dropped := a.drops("no_relay"); dropped > 0 {
 		t.Errorf("the hold dropped %d frames", dropped)
 	}

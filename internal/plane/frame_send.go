@@ -3,6 +3,7 @@ package plane
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"laneway/internal/mono"
@@ -21,6 +22,8 @@ type peerFrames struct {
 	// channels is nil until the first frame. It has at most maxIngressFlows.
 	channels atomic.Pointer[Ingress]
 	longest  atomic.Int32 // see LongestFrame
+	// sealing is read-locked while frames of either form are on their way from an entry's hold to their hop's sender.
+	sealing sync.RWMutex
 }
 
 // SetLaneFrames says whether the run of the peer that t belongs to takes relay frames as lane data.

@@ -23,7 +23,7 @@
 //  3. receiver, then repair.Receiver, then repair.Reassembly, then ranking or a flow's entry in guard.
 //  4. A queue's Ingress, then peerStreams.
 //  5. directory, or tails, or cappedFrames and then shape.Cap.
-//  6. A relayed peer's pacer, then its relay entry's handoff, then that of the entry's successor.
+//  6. A relayed peer's pacer, then its relay's sealing, then its entry's handoff, then that of the entry's successor.
 //  7. The Ingress of a hop's channels, or the pacer of a peer on a direct path.
 //  8. All others, under which none of the above is taken. A turn.Line holds no lock while it serves.
 package plane

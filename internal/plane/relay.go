@@ -177,6 +177,9 @@ func (p *Plane) deadEnd(d *datagram, entry wire.Index, now mono.Time) {
 
 // frame sends datagrams on one channel of r.
 func (w *writer) frame(r *Relay, channel uint8, datagrams [][]byte, now mono.Time) {
+	sealing := &r.hop.peer.frames.sealing
+	sealing.RLock()
+	defer sealing.RUnlock()
 	if r = w.divert(r, datagrams, now); r != nil {
 		w.frameNow(r, channel, datagrams, now)
 	}

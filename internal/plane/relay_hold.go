@@ -37,13 +37,19 @@ func (r *Relay) lockHandoff() *handoff {
 }
 
 // Hold keeps back what would be sent through r, for frameHold at most. A second Hold keeps what the first has.
+// It waits for the threads that are sealing frames, which a request that follows it would pass.
 func (r *Relay) Hold(now mono.Time) {
 	h := r.lockHandoff()
-	defer h.mu.Unlock()
-	if !h.holding(now) {
+	begins := !h.holding(now)
+	h.until, h.next = now.Add(frameHold), nil
+	if begins {
 		r.hop.plane.peers.version.Add(1)
 	}
-	h.until, h.next = now.Add(frameHold), nil
+	h.mu.Unlock()
+	if sealing := &r.hop.peer.frames.sealing; begins {
+		sealing.Lock()
+		defer sealing.Unlock()
+	}
 }
 
 func (h *handoff) holding(now mono.Time) bool { return h.next == nil && now < h.until }

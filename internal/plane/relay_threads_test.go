@@ -2,10 +2,13 @@ package plane_test
 
 import (
 	"net/netip"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"laneway/internal/offload/offloadtest"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
@@ -60,5 +63,47 @@ func TestFramesDoNotOvertakeThoseThatAnotherThreadHasReleased(t *testing.T) {
 	b.expectDrops(nil)
 	if written += len(b.writes); written != 20 {
 		t.Errorf("%d of 20 packets were delivered", written)
+	}
+}
+
+// The request that follows a hold shuts the way at the relay. It may take another hop, whose counters put it behind none of these frames.
+func TestNoFrameLeavesOnceAHoldHasBegun(t *testing.T) {
+	for range 50 {
+		w := newWorld(t)
+		a, r, b := w.start(1), w.start(2), w.start(3)
+		ar, ra := w.entries(a, r, 9)
+		br, rb := w.entries(b, r, 9)
+		ra.ForwardTo(rb)
+		p := w.handshake(a, b, true, ar.Path(), br.Path())
+		w.flow()
+		p.promote()
+
+		var holding atomic.Bool
+		var late atomic.Int32
+		flowing := make(chan struct{})
+		begun := sync.OnceFunc(func() { close(flowing) })
+		out := a.NewOutbound(funcIO{send: func(int, []plane.GSOBatch) {
+			if begun(); holding.Load() {
+				late.Add(1)
+			}
+		}})
+		one := offloadtest.Super(newStream(a, b).packet(1200), 0)
+		var worker sync.WaitGroup
+		worker.Go(func() {
+			for now := w.now; !holding.Load(); now = now.Add(10 * ms) {
+				q := queue(slices.Repeat([][]byte{one}, 20))
+				if n, _, _ := out.Take(a.ingress, &q, now); n > 0 {
+					out.Flush(now)
+				}
+			}
+		})
+		<-flowing
+		time.Sleep(100 * time.Microsecond) // to any point of the worker's round
+		ar.Hold(w.now.Add(1000 * time.Hour)) // as the worker has its own clock
+		holding.Store(true)
+		worker.Wait()
+		if late.Load() > 0 {
+			t.Fatal("frames have left after the hold began")
+		}
 	}
 }

@@ -1,4 +1,4 @@
-# Partly open: a busy pair overruns the hold behind a Nebula relay
+# A busy pair overran the hold behind a Nebula relay
 
 **Found by** the `record3` tester, a model. Script: `record3-relay-renewal-overflows-hold --end`. Promises C4, O13.
 
@@ -15,6 +15,9 @@ Such a grant now ends the hold, each repeat of the request has its own, and a ho
 The second repeat left 500 ms after the first, whose answer then ended the second's hold. Repeats are now at least a grant's time apart (`TestRequestsToAFarNebulaRelayAreARoundTripApart`).
 On busy cores the script then lost 0.01 s in 1 renewal of 12, which was not traced. A hold still lasts only a second, and longer round trips were not tried.
 
-**Not traced.** On starved cores, the relay dropped 11 datagrams in 1 run of about 100. They reached it just after our request.
+**A request passed a batch.** On starved cores, the relay dropped 11 datagrams in 1 run of about 100. They reached it just after our request.
+A thread that had passed the hold was still sealing its frames for the old hop, and nothing put the request, on the new one, behind them. A hold now waits for such threads.
+The cause was found by reading. `TestNoFrameLeavesOnceAHoldHasBegun`, in `internal/plane`, failed in 10 runs of 10 before. The test in `e2e` then lost nothing in 400 runs, eight at a time on four cores, and now excuses no loss.
+It costs a shared lock for each batch of frames.
 
 **Tests.** `TestBusyHostRenewsBehindANebulaRelayWithoutLoss`, in `e2e`. `TestHeldFramesLeaveInOrderAndAFewAtATime` and `TestHoldThatRunsOutSendsItsFrames`, in `internal/plane`.

@@ -48,12 +48,18 @@ These are single runs, with a Nebula of the relay's release as the far host. "Be
 
 **Left.** 1.6.1 drops its old tunnel as soon as a new one is made, so a round trip or two are lost whenever a Laneway neighbour renews, and 2 to 6 s if both ends behind a 1.6.1 relay do so at once. Among 1.6.1s no tunnel is ever renewed.
 
-Behind a 1.9.5 relay the far host loses about 60 datagrams, as the old hop is closed first. Two cures were worked out from its source, and not built.
+Behind a 1.9.5 relay the far host loses about 60 datagrams, as the old hop is closed first. These cures were worked out from its source, and not built.
 
 | Cure | Why not |
 |---|---|
 | Have a Laneway far end ask for the way. The relay then makes the new entry in a state that it cannot panic on, and forwards by the old one meanwhile | It needs a new message, helps no Nebula far end, and would delay the request to a 1.6.1 relay, which has dropped the old hop |
 | Ask for the way from the far host to us, as [the repair of a crossing](calls-cross-at-a-1-6-relay.md) does | Each renewal would rest on the relay not checking who asks. The unused entry that it leaves is in the state that panics |
+| Ask without the close if our address is the higher, as the relay then goes back to the old hop and moves nothing | It does move them if it has just reloaded its own certificate, which we cannot see, and then panics |
+
+**A failed attempt: leaving the move to a 1.9.5 relay that has itself renewed.** It moves its busy entries at its next check, and forwards by the old ones until then. So we neither closed nor asked, for as long as the old hop answered tests and that check was due.
+A far host of 1.11.1 had lost 62 to 64 datagrams in each of 4 runs. With the relay checking every 2 s, it then lost none in 46 runs of 48, and 32 in one. **In the last, the relay panicked.**
+The far Nebula, left with no entry on its own new hop, had asked for one at its check. The relay's check of that host's old hop fell into the same round trip, as the same handshake starts both timers.
+Our early request usually makes that entry first, and so spares the relay what a fleet of Nebulas would do to it. The change was not kept.
 
 **Tests.** `TestRenewalBehindANebulaRelayHoldsWhatTheRelayWouldDrop`, in `e2e`, and `TestRelayedTunnelWaitsForTheFramesOfItsOldHop`, in `internal/plane`.
 `TestNebulaRelayAndItsHostsRenewTogetherWithoutLoss` renews all three at once. Its loss depends on how the handshakes cross, and is an expected failure.
