@@ -124,3 +124,15 @@ func TestNebulaWhoseCallerOnlyRepliesResumesWhenItsRelayStops(t *testing.T) {
 	check(t, relay.Stop())
 	knownbug.Sometimes(t, "relayed-nebula-is-stranded", lateAnswer(callee, caller))
 }
+
+// The close also ends the far host's entry, and a later Nebula refuses another until it has lost its own tunnel.
+func TestRelayedNebulaResumesAfterTheOldestRelayIsClosed(t *testing.T) {
+	t.Parallel()
+	_, relay, ends := relayedSite(t, lab.Options{}, "1.6.1", ours, binaries.Latest)
+	a, b := ends[0], ends[1]
+	a.reach(b, patience)
+	_, err := a.API().ClosePeer(t.Context(), relay.Host.Overlay.String())
+	check(t, err)
+	a.reach(relay, patience)
+	knownbug.Sometimes(t, "close-of-a-1-6-relay-strands", lateAnswer(b, a))
+}

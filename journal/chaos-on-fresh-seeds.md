@@ -48,5 +48,6 @@ A tester, a model, ran seeds 917301 to 917340 with `--older released`, on a heav
 | C3 | 02 |
 | Several | 06 (B4, C4), 09 (B2, B4, C3), 22 (B2, B4) |
 
-It ran 17 of those 23 again at 3eac1156, where all but 02 failed too. None is traced. In 02, fragments whose first was lost passed an earlier datagram.
+It ran 17 of those 23 again at 3eac1156, where all but 02 failed too. Only 02 is traced, where fragments whose first was lost passed an earlier datagram.
+That showed again in 2 runs of 4, always at the host that ran 0.2.0, and before its upgrade. It is [that release's bug](bugs/fragments-pass-their-flow.md), which no sender can prevent. With this build on that host, 6 runs of 6 were clean.
 In 29, a thawed sender lost UDP to a Nebula, on both builds. Twice TCP stalled again, for up to 4.7 s, after a relay's failover.

@@ -24,6 +24,7 @@ type Relay struct {
 	forwards atomic.Bool
 	onward   atomic.Pointer[Relay]
 	used     instant
+	heard    atomic.Bool
 	handoff  atomic.Pointer[handoff]
 	// newest is the highest counter of the frames that have been passed on, and from is where that one came from.
 	// The lock of the hop's receiver guards them.
@@ -135,6 +136,9 @@ func (r *Relay) overtaken(d *datagram) bool {
 
 // LastUsed returns when a frame was last sent or received.
 func (r *Relay) LastUsed() mono.Time { return r.used.get() }
+
+// Heard reports whether a frame in Nebula's form has ever come through r for this host.
+func (r *Relay) Heard() bool { return r.heard.Load() }
 
 // sample counts datagrams that cross r's hop, while an operator is sampling flows.
 func (r *Relay) sample(outbound bool, datagrams ...[]byte) {

@@ -98,7 +98,7 @@ func TestNoFrameLeavesOnceAHoldHasBegun(t *testing.T) {
 			}
 		})
 		<-flowing
-		time.Sleep(100 * time.Microsecond) // to any point of the worker's round
+		time.Sleep(100 * time.Microsecond)   // to any point of the worker's round
 		ar.Hold(w.now.Add(1000 * time.Hour)) // as the worker has its own clock
 		holding.Store(true)
 		worker.Wait()

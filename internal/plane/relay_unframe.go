@@ -35,6 +35,7 @@ func (in *Inbound) nestedInbound() *Inbound {
 func (in *Inbound) unframe(d *datagram, now mono.Time) {
 	if r := d.relay; !r.ticketed && !in.nested {
 		r.ticketed = true
+		r.heard.Store(true)
 		in.turns = append(in.turns, entryTurn{r, r.commits.Take()})
 	}
 	in.nestedInbound().Open(GSOBatch{Data: d.body}, d.relay.Path(), d.stamp, now)

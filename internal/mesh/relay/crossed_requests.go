@@ -87,3 +87,10 @@ func (r *Manager) acceptRepair(relayTunnel *hostmap.Tunnel, msg wire.RelayContro
 		r.mesh.Ready(e.target, e.tunnel, e.relay.Path(), now)
 	}
 }
+
+// asksAfterCrossing reports whether a moving entry is to be asked for again, though the relay's request has crossed ours.
+// A Laneway's reply to testEntry would have opened it, so the relay may have dropped it. If both ends asked, they would cross again.
+func (r *Manager) asksAfterCrossing(e *Entry) bool {
+	t := r.Table.Primary(e.target)
+	return e.tunnel.Quirks().RelayDropsCrossedEntries && t != nil && !t.Quirks().SendsNoReports && r.Self.Identity.Addrs()[0].Less(t.Peer.Addr)
+}

@@ -120,6 +120,10 @@ func (r *Manager) requestOn(relayTunnel *hostmap.Tunnel, target netip.Addr, now 
 		msg.Form = wire.OldForm
 	}
 	if e := r.entry(relayTunnel, target, Endpoint, now); e != nil {
+		// A Nebula relay asks only once for an entry that it moves. If the response is lost, it leaves our requests unanswered.
+		if e.response != nil && !e.relay.Heard() {
+			r.send(relayTunnel, *e.response, now)
+		}
 		msg.InitiatorIndex = e.local
 		r.sendRequest(e, msg, now)
 	}
@@ -166,6 +170,9 @@ func (r *Manager) accept(relayTunnel *hostmap.Tunnel, msg wire.RelayControl, now
 		e.setRemote(msg.InitiatorIndex)
 		msg.Type, msg.ResponderIndex = wire.RelayResponse, e.local
 		r.send(relayTunnel, msg, now)
+		if relayTunnel.Quirks().RelayPausesOnRequest && now.Sub(relayTunnel.Created) < r.Patience(relayTunnel) { // so it may have an earlier tunnel
+			e.response = &msg
+		}
 		if e.pausesRelay() {
 			r.testEntry(e, now)
 			return
@@ -215,6 +222,7 @@ func (r *Manager) takeResponse(relayTunnel *hostmap.Tunnel, msg wire.RelayContro
 	}
 	e.setRemote(msg.ResponderIndex)
 	e.establish(responseCame, now)
+	e.response = nil
 	if e.role == Endpoint && e.holding() {
 		e.reopen.Set(now)
 	} else if e.role == Endpoint {

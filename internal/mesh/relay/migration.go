@@ -17,6 +17,8 @@ const (
 	// The pause before such a request is repeated doubles from firstRepeat to lastRepeat.
 	firstRepeat = 250 * time.Millisecond
 	lastRepeat  = 16 * time.Second
+	// maxResponseTime allows for two hops by satellite. A longer round trip is that of a test which has waited out a pause.
+	maxResponseTime = 2 * time.Second
 )
 
 // Migrate asks again, on a peer's new tunnel, for the entries on the older ones that we use. If a new certificate at either
@@ -73,7 +75,7 @@ func (r *Manager) repeatUntilAnswered(e *Entry, now mono.Time) {
 			e.on(repeatsEnd)
 			return
 		}
-		if e.role == Endpoint && e.remote != 0 { // the relay has asked us meanwhile, and may then never answer
+		if e.role == Endpoint && e.remote != 0 && !r.asksAfterCrossing(e) { // the relay has asked us meanwhile, and may then never answer
 			r.open(e, now)
 			return
 		}
@@ -137,7 +139,7 @@ func (r *Manager) responseTime(e *Entry) time.Duration {
 			rtt = max(rtt, t.RoundTrip())
 		}
 	}
-	return firstRepeat + rtt
+	return min(firstRepeat+rtt, maxResponseTime)
 }
 
 // sendRequest asks for e. An old Nebula relay is first rid of its older tunnels to this host. It panics if,

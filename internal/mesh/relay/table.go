@@ -62,6 +62,8 @@ type Entry struct {
 	form   wire.AddrForm
 	// asked is when it was last requested, and responded when the last response came or left.
 	asked, responded mono.Time
+	// response is an endpoint's last to a Nebula relay that may have been moving the entry, or nil once that has answered a request of ours.
+	response *wire.RelayControl
 	// crossed is when the relay's request crossed ours, or that was last repaired. It is 0 once a tunnel has taken the entry.
 	crossed mono.Time
 	// repeat asks again for an entry that moves to this relay tunnel, and expiry checks one at an end for disuse.

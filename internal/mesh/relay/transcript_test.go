@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mesh/hostmap/hostmaptest"
@@ -41,6 +42,12 @@ func (s *story) Remove(t *hostmap.Tunnel, why string, now mono.Time) {
 
 func (s *story) Dial(addr netip.Addr, _ mono.Time) { s.Say("dial %s", hostmaptest.Name(addr)) }
 
+func (s *story) EnsureClosed(t *hostmap.Tunnel, _ mono.Time) { s.Say("close %s", s.NameOf(t)) }
+
+func (*story) AfterCloses(_ *hostmap.Tunnel, _ netip.Addr, request func(mono.Time), now mono.Time) {
+	request(now)
+}
+
 func (*story) Health(*hostmap.Tunnel) hostmap.Health        { return hostmap.Health{} }
 func (*story) AwaitAnswer(*hostmap.Tunnel, bool, mono.Time) {}
 func (*story) Requested(*hostmap.Tunnel, mono.Time)         {}
@@ -52,9 +59,11 @@ func (*story) RelaysOf(netip.Addr) []netip.Addr { return nil }
 //
 //	am-relay
 //	new-certificate
+//	old-peers
 //	tunnel NAME laneway|nebula [RELAY-TUNNEL]
 //	request RELAY TARGET
 //	receive request|response FROM TO TUNNEL
+//	round-trip TUNNEL DURATION
 //	end TUNNEL
 //	wait DURATION
 func (s *story) do(t *testing.T, d *datadriven.TestData) string {
@@ -65,6 +74,8 @@ func (s *story) do(t *testing.T, d *datadriven.TestData) string {
 		s.Self.Config.Relay.AmRelay = true
 	case "new-certificate":
 		s.Self.Identity = s.Identity("self")
+	case "old-peers":
+		s.PeerVersions = []cert.Version{cert.Version1}
 	case "tunnel":
 		host := hostmaptest.HostOf(arg(0))
 		old, path := s.Table.Primary(hostmaptest.Addr(host)), plane.Path{Addr: hostmaptest.Underlay(host)}
@@ -78,6 +89,8 @@ func (s *story) do(t *testing.T, d *datadriven.TestData) string {
 		s.relays.Request(addr(0), addr(1), false, s.Now)
 	case "receive":
 		s.receive(arg(0) == "response", addr(1), addr(2), s.Tunnel(arg(3)))
+	case "round-trip":
+		s.Tunnel(arg(0)).RTT = hostmaptest.Must(time.ParseDuration(arg(1)))
 	case "end":
 		s.Remove(s.Tunnel(arg(0)), "closed", s.Now)
 	case "wait":

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/slackhq/nebula/cert"
+
 	"laneway/internal/config"
 	"laneway/internal/firewall"
 	"laneway/internal/handshake"
@@ -56,6 +58,8 @@ func Must[T any](v T, err error) T {
 type Rig struct {
 	hostmap.Env
 	Now mono.Time
+	// PeerVersions are those of the certificates of later tunnels' peers. None means version 2.
+	PeerVersions []cert.Version
 
 	ca      *pkitest.CA
 	text    strings.Builder
@@ -99,7 +103,9 @@ func HostOf(tunnel string) string {
 
 // AddPrimary makes a tunnel that is its peer's primary.
 func (r *Rig) AddPrimary(name string, laneway bool, path plane.Path) *hostmap.Tunnel {
-	peer, index := r.ca.Peer(certOf(HostOf(name))), wire.Index(len(r.tunnels)+1)
+	host := certOf(HostOf(name))
+	host.Versions = r.PeerVersions
+	peer, index := r.ca.Peer(host), wire.Index(len(r.tunnels)+1)
 	spec := plane.TunnelSpec{LocalIndex: index, RemoteIndex: index, Initiator: true, Addrs: peer.Addrs, Peer: firewall.PeerOf(peer), Path: path}
 	if laneway {
 		spec.Offer = &wire.Offer{Epoch: 1}
