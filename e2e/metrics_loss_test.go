@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/chaos"
@@ -76,4 +77,21 @@ func TestLostDatagramsMoveAMetric(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARelayedNebulasDirectTestsAreNotCountedAsLost(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, lab.Options{})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	s.addRelay(ours)
+	a, b := s.addBehind(inTheOpen, "a", ours), s.addPunching(inTheOpen, "b", binaries.Latest, promptPunches.With(lab.Settings{"counters.try_promote": 10}))
+	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
+	b.reach(a, patience)
+	pings, err := traffic.Ping(t.Context(), b.v4(), a.Host.Overlay, traffic.PingOptions{Count: 100, Interval: 5 * time.Millisecond, Wait: time.Second})
+	check(t, err)
+	var symptom error
+	if lost := a.peer(b).RxLost; pings.Received == 100 && lost > 0 {
+		symptom = fmt.Errorf("every ping was answered, and %d packets count as lost", lost)
+	}
+	knownbug.Sometimes(t, "relayed-nebulas-tests-count-as-loss", symptom)
 }

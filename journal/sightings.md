@@ -23,7 +23,6 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 - In runs with upgrades, up to 0.04% of UDP to a relayed Nebula was lost.
 - In a run of `audit-chaos`, a path grew 100 ms longer while its sender was paused, and [its last 17 datagrams were lost](bugs/longer-path-loses-its-last-packets.md).
 - A slow peer behind a qdisc of 10,000 packets filled a shared send socket, and another peer lost 0.4 s. With 1,000 it did not.
-- The control of `check-verdict-loss` named loss in 8 of 24 verdicts, and with 0.2.0 in 3 of 16.
 - In a full run on busy cores, `TestRoutingTableIsObeyed` (seed 411133855) saw one datagram leave by a link over 2 s after its next hop was deleted. That case then passed 120 runs of 120, with 20 copies on 7 cores.
   A guess is the answer to a probe that the peer had sent to that link's address.
 - `audit-chaos` was clean on 27 of 39 fresh seeds, before most of the fixes that it led to. Seeds 7016 and 7120 lost packets, 7007, 7009, 7017 and 7111 stalled, and 7117 reordered fragments at a receiver of 0.2.0.

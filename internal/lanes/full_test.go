@@ -1,10 +1,12 @@
 package lanes_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/lanes"
 	"laneway/internal/sim"
 )
@@ -47,5 +49,26 @@ func TestALossyPathWithRoomIsNotFull(t *testing.T) {
 		if n := s.readings(1, s.sendsOnAFullLane); n > 5 {
 			s.Errorf("it is full in %d readings of 100", n)
 		}
+	})
+}
+
+func TestALossyPathWithJitterIsNotFull(t *testing.T) {
+	eachSeed(t, 8, sim.Link{Delay: 20 * ms, Jitter: 5 * ms, Rate: 100e6, Queue: 20 * ms, Loss: 0.08}, func(s scene) {
+		var symptom error
+		if n := s.readings(1, s.sendsOnAFullLane); n > 5 {
+			symptom = fmt.Errorf("it is full in %d readings of 100", n)
+		}
+		knownbug.Always(s, "jitter-passes-for-a-full-path", symptom)
+	})
+}
+
+func TestPathsThatTCPOverrunsAreBottlenecks(t *testing.T) {
+	eachSeed(t, 8, sim.Link{Delay: 20 * ms, Jitter: 3 * ms, Rate: 10e6, Queue: 10 * ms}, func(s scene) {
+		s.a.Config.Lanes.Windows = false
+		var symptom error
+		if n := s.readings(8, func() bool { return s.status().Bottlenecks == 0 && s.status().TxLoss > 0 }); n > 0 {
+			symptom = fmt.Errorf("%d readings of 100 show loss and no bottleneck", n)
+		}
+		knownbug.Sometimes(s, "overrun-buffer-passes-for-loss", symptom)
 	})
 }

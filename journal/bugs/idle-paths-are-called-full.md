@@ -14,6 +14,6 @@
 Those that were read had measured a loss of 0.003 to 0.017%, and said that it is not known whether the path is faulty or full.
 
 It did so again in 7 verdicts of 32, on busy cores. That loss is real: CUBIC overruns a buffer of half a round trip, and then runs at 50 to 85% of the path for seconds, with no queue. So the queues do not count as lasting.
-A lane could count as full for as long as its last loss came with a queue and its rate stays near what it was then. That was not built.
+A lane could count as full for as long as its last loss came with a queue and its rate stays near what it was then. That was [tried, and not kept](overrun-buffer-passes-for-loss.md).
 
 **Test.** `TestWanderingDelayOnLongPathsIsNoBottleneck`.
