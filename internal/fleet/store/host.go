@@ -182,11 +182,12 @@ func (h *Host) hasSuccessorOf(other *Host) bool {
 	return blocks(h, other) && !blocks(other, other) && !blocks(h, h) && !blocks(other, h)
 }
 
-// overrules reports whether a command has set the groups of h since another copy of the row changed those, and no other right.
+// overrules reports whether a command has set the very groups of the certificate of h since another copy of the row changed those, and no other right.
 func (h *Host) overrules(other *Host) bool {
 	ours, ourErr := h.Certs()
 	theirs, err := other.Certs()
 	return cmp.Or(ourErr, err) == nil && h.Source == Chosen && h.Grant.outranks(other.Grant) && h.Grant.Changed.After(other.Changed) &&
+		pki.HasAll(h.Grant.Groups, h.Current.Groups) && pki.HasAll(h.Current.Groups, h.Grant.Groups) &&
 		slices.Equal(h.Current.Addrs, other.Current.Addrs) && pki.CoversButForGroups(newest(theirs), newest(ours))
 }
 

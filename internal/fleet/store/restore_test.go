@@ -250,3 +250,29 @@ func TestTheLaterOfTwoCopiesCommandsDecidesAHostsGroups(t *testing.T) {
 		}
 	}
 }
+
+func TestACommandThatFailsHalfwayUndoesNoLostDemotion(t *testing.T) {
+	now, later := pkitest.NotBefore.Add(time.Hour), pkitest.NotBefore.Add(2*time.Hour)
+	for _, granted := range []bool{false, true} {
+		old, successor := member("gpu")
+		lost, _ := member()
+		if granted {
+			old.SetGrant(old.Current.Groups, pkitest.NotBefore)
+		}
+		lost.Issued[0].Blocked = true
+		lost.SetGrant([]string{"gpu"}, now)
+		lost.Assign(successor, now, Chosen)
+		if old.Prepare(successor, later); old.Denies("gpu") || old.Denies("render") {
+			t.Fatalf("the first step leaves the grant %+v", old.Grant)
+		}
+		demoting := policyAfter(t, lost, now, func(*Host) {})
+		for by, h := range map[string]*Host{
+			"a policy": rowAfter(t, old, func(tx *Tx) error { return tx.mergeRevocations(demoting, later) }),
+			"a ledger": rowAfter(t, old, func(tx *Tx) error { return tx.mergeHost(lost) }),
+		} {
+			if h.ShutOut() || !h.Denies("render") {
+				t.Errorf("with the demotion in %s, it is shut out: %t, and has the grant %+v", by, h.ShutOut(), h.Grant)
+			}
+		}
+	}
+}

@@ -174,9 +174,10 @@ func (h *Host) widen(more []string, now time.Time) {
 
 // Prepare records the certificates that a command is about to give the host, and takes nothing from it.
 // Only once a ledger has them can its own be blocked, or it might be left with none.
+// The grant is dated just after the last, since the command may yet fail, and must then outrank none that a restore has lost.
 func (h *Host) Prepare(certs []cert.Certificate, now time.Time) {
 	if groups := newest(certs).Groups(); slices.ContainsFunc(groups, h.Denies) {
-		h.widen(groups, now)
+		h.widen(groups, time.Unix(1, 0))
 	}
 	h.RecordSigned(now, certs...)
 }
