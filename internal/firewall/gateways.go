@@ -48,7 +48,7 @@ func (f *Firewall) Carries(peer *Peer, info *packet.Info, now mono.Time) (open, 
 	return open, open && s.opener == Outbound && s.answered
 }
 
-// Withdraw forgets that we tried to open a connection through peer, now that its SYN is leaving by another gateway.
+// Withdraw forgets that we tried to open a connection through peer, unless it has answered.
 func (f *Firewall) Withdraw(peer *Peer, syn *packet.Info) {
 	var k key
 	k.set(Outbound, syn, peer)

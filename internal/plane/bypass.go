@@ -62,7 +62,7 @@ func (d *directory) reaches(addr netip.Addr) bool {
 	return t != nil && !t.Bypassed()
 }
 
-// refusesReset reports whether a reset that came by t is for a connection of a bypassed gateway. If so, t is not left as that connection's gateway.
+// refusesReset reports whether a reset that came by t is for a connection of a bypassed gateway.
 func (p *Plane) refusesReset(t *Tunnel, reset *packet.Info, now mono.Time) bool {
 	routes := p.routes.Load()
 	if !slices.ContainsFunc(t.addrs, routes.SharesRoute) {
@@ -77,9 +77,6 @@ func (p *Plane) refusesReset(t *Tunnel, reset *packet.Info, now mono.Time) bool 
 		open, _ := p.cfg.Firewall.Carries(gateway.filter, &sent, now)
 		return open
 	}
-	if own, others, _ := routes.Lookup(&sent.Flow); len(others) == 0 || !awaited(own) && !slices.ContainsFunc(others, awaited) {
-		return false
-	}
-	p.cfg.Firewall.Withdraw(t.filter, &sent)
-	return true
+	own, others, _ := routes.Lookup(&sent.Flow)
+	return len(others) > 0 && (awaited(own) || slices.ContainsFunc(others, awaited))
 }

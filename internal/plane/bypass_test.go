@@ -68,3 +68,20 @@ func TestConnectionThatAStandInRefusesIsReset(t *testing.T) {
 		t.Error("the reset was refused, though only an unanswered SYN had taken the other gateway")
 	}
 }
+
+// A server's firewall may ignore what a masquerading stand-in brings, so that no reset comes.
+func TestConnectionReturnsToTheStandInThatItWasMadeThrough(t *testing.T) {
+	s, own, standIn := awaitGateway(t)
+	w := s.from.w
+	w.pass(2000 * ms)
+	s.sendSegment(packet.SYN)
+	s.answer(packet.SYN | packet.ACK)
+	w.connect(s.from, own, true, 0)
+	if standIn.ab.Bypass(w.now); s.sendSegment(packet.ACK) != own {
+		t.Fatal("the other gateway does not stand in")
+	}
+	standIn.ab.EndBypass(w.now)
+	if s.idle(); s.sendSegment(packet.ACK) != s.to {
+		t.Error("it has not returned")
+	}
+}

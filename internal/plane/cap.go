@@ -154,7 +154,7 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 		return true
 	}
 	// A refused packet must take no room. It is judged again as it leaves, and only then if its flow's tunnel may have been replaced.
-	if c != nil && (t != f.tunnel || f.version == o.plane.peers.version.Load()) && !o.allow(it, t, now) {
+	if c != nil && (t != f.tunnel || f.version == o.plane.peers.version.Load()) && !o.allow(it, f, t, now) {
 		return true
 	}
 	if !shape.Join(&f.backlog, c, now) {

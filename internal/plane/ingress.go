@@ -51,6 +51,7 @@ type flow struct {
 	place    place.Flow
 	postIdle int    // how many more of its packets leave a tail
 	resumed  bool   // its last silence toward a Nebula peer ended with data, as TCP's retries do
+	visiting bool   // it is a connection of a bypassed gateway, which another carries
 	sentTo   uint32 // the TCP sequence number at which its last packet to a Nebula peer ended
 	merge    int    // as in its last item
 	backlog  *backlog

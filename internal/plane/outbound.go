@@ -188,7 +188,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 			return
 		}
 	}
-	if !o.allow(it, t, now) || o.tooLong(it, t) {
+	if !o.allow(it, f, t, now) || o.tooLong(it, t) {
 		return
 	}
 	if q.fragments.outlivesFirst(&it.Info) {
@@ -250,7 +250,7 @@ func (o *Outbound) dropOutliving() {
 // route returns the tunnel for a packet, or nil if it has kept, dropped or sent the packet itself.
 func (o *Outbound) route(q *Ingress, f *flow, it *item, key *packet.Flow, raw []byte, now mono.Time) *Tunnel {
 	tcp := it.Info.Proto == packet.TCP
-	t := o.findTunnel(q, it, key, raw, now)
+	t := o.findTunnel(q, f, it, key, raw, now)
 	if t == nil && tcp {
 		f.postIdle = postIdlePackets // it may wait and leave a tail, which the next packet must replace
 		o.undoBackOff(q, it, now)
@@ -258,7 +258,7 @@ func (o *Outbound) route(q *Ingress, f *flow, it *item, key *packet.Flow, raw []
 	return t
 }
 
-func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte, now mono.Time) *Tunnel {
+func (o *Outbound) findTunnel(q *Ingress, f *flow, it *item, key *packet.Flow, raw []byte, now mono.Time) *Tunnel {
 	p := o.plane
 	routes := p.routes.Load()
 	via, others, ok := routes.Lookup(key)
@@ -270,7 +270,8 @@ func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte
 		return nil
 	}
 	addr, established := p.gatewayOf(&it.Info, via, others, now)
-	addr = p.peers.inReach(addr, via, others)
+	reached := p.peers.inReach(addr, via, others)
+	addr, f.visiting = reached, established && reached != addr
 	b := gated{raw, it.Segments()}
 	switch t, passes := p.peers.lookup(addr, q, now); {
 	case t == nil:
@@ -311,11 +312,13 @@ func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte
 	return t
 }
 
-func (o *Outbound) allow(it *item, t *Tunnel, now mono.Time) bool {
+func (o *Outbound) allow(it *item, f *flow, t *Tunnel, now mono.Time) bool {
 	verdict := o.plane.cfg.Firewall.Check(firewall.Outbound, &it.Info, t.filter, now)
 	if verdict != firewall.Allow {
 		o.plane.drop(refusals[firewall.Outbound][verdict], it.Segments())
 		o.reject(it)
+	} else if f.visiting { // or its entry there would pass for where it was made
+		o.plane.cfg.Firewall.Withdraw(t.filter, &it.Info)
 	}
 	return verdict == firewall.Allow
 }

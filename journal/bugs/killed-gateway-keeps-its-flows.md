@@ -22,3 +22,15 @@ That reset is for an address and port that the connection never had at the serve
 **Limit.** A Nebula gateway that is reached through a relay has no search, so its flows still wait for its tunnel to end.
 
 **Tests.** `TestRoutingLeavesAKilledGateway`, which failed before, and `TestRoutingResetsNoConnectionOfAPausedGatewayThatMasquerades`, in `e2e`. `internal/plane/bypass_test.go` has each rule.
+
+## The fix hung connections that were made through a stand-in
+
+**Found by** a tester, a model, before any release: `v-core-stand-in-hangs-a-connection`.
+
+**How it showed.** Connections were made through one masquerading gateway while the other was down. Later the first paused for 2 s, and 7 to 10 of 16 hung for good. The server's firewall sent no reset.
+
+**Cause.** The bypass opened a firewall entry at a connection's hashed gateway, and an open entry there outranks any other. Only a reset withdrew it.
+
+**Fix.** A connection that only visits a gateway leaves no unanswered entry there. That costs each of its packets an insertion and a removal, during the bypass.
+
+**Test.** `TestConnectionReturnsToTheStandInThatItWasMadeThrough`, in `internal/plane`.
