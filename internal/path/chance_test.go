@@ -46,3 +46,22 @@ func TestSpareNeedsALongerRunWhereSparesLoseMuch(t *testing.T) {
 		}
 	}
 }
+
+func TestLinksRecordOutlastsAFadingEstimate(t *testing.T) {
+	s := newStory("used", "other")
+	for range 200 {
+		s.round([]string{"-other", "other", "other"}, ms)
+	}
+	fade := func(seconds int) int {
+		for range seconds {
+			s.round([]string{"-used", "used", "used"}, 1000*ms)
+		}
+		return s.probes.OwnProbes()
+	}
+	if own := fade(22); own <= path.OwnProbes {
+		t.Errorf("while spares are known to lose too, a round has %d probes", own)
+	}
+	if own := fade(60); own != path.OwnProbes {
+		t.Errorf("once only the path in use is known to lose, a round has %d probes", own)
+	}
+}

@@ -53,6 +53,8 @@ type Probes struct {
 	due   mono.Time
 	// usual is the share of probes lost on spare paths that work, and fades with time.
 	usual float64
+	// linkLoss is that of the link of the last path to answer.
+	linkLoss float64
 }
 
 // Tolerance returns the loss above which a path to this peer is worse than the best of the others.
@@ -62,7 +64,16 @@ func (ps *Probes) Tolerance() float64 {
 }
 
 // OwnProbes returns how many probes go on a potentially failed path in each round.
-func (ps *Probes) OwnProbes() int { return ownProbes(ps.usual) }
+func (ps *Probes) OwnProbes() int { return ownProbes(ps.byChance()) }
+
+// byChance returns the share of probes that a path which works may lose. The usual loss fades between searches, so while
+// that shows any loss on spares, the link's record stands for how much.
+func (ps *Probes) byChance() float64 {
+	if ps.usual <= FairLoss {
+		return ps.usual
+	}
+	return max(ps.usual, ps.linkLoss)
+}
 
 // Carried notes what some paths have lately lost of some data. The usual loss is no more than that may be by chance.
 func (ps *Probes) Carried(sent, lost float64) { ps.usual = min(ps.usual, 2*(lost+lossyExcess)/sent) }
@@ -145,6 +156,7 @@ func (ps *Probes) Answer(id uint32, held time.Duration, arrived, now mono.Time) 
 	}
 	probe.Path.answer(probe, arrived.Sub(probe.Left)-held, ps.Tolerance())
 	ps.Record.Arrived(probe.Path, probe.Path.passedBy(probe), 1, now)
+	ps.linkLoss = ps.Record.Link(probe.Path.Route).Loss.Rate()
 	probe.Path.mayBeLossy = ps.Record.Path(probe.Path.Route).Loss.mayBeHeavy()
 	ps.Heard(probe.Sent, now)
 	return *probe, true
@@ -179,7 +191,7 @@ func (ps *Probes) Expire(now mono.Time) mono.Time {
 			if probe.Path.endsAnswers(probe) {
 				ps.Record.lose(probe.Path.Route)
 			}
-			probe.Path.miss(probe, ps.usual, now)
+			probe.Path.miss(probe, ps.byChance(), now)
 		}
 		if i == ps.judged {
 			ps.judged++
