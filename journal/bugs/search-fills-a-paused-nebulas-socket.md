@@ -17,7 +17,8 @@ Behind our relay it loses about 64 at 20 a second, whoever the sender is. Behind
 **Cause.** A default socket holds about 256 short datagrams. A pause looks like dead paths, so we search. Behind our relay a capture had 150 probes in those 6 s, and some 50 tests and other messages, beside 120 of data.
 
 Many peers need a shorter pause. The `wnat3` tester, a model, had 20 new callers overflow a relay in 2 s, even before [their requests began searches](relay-request-stays-on-a-dead-path.md). A bystander lost 8 datagrams, and none with b7a7fb0. That difference was not traced.
-Now that socket drops 109, and the callers lose 82. A second run of b7a7fb0 gave 98 and 71. In the simulation each caller sends nine datagrams, and searches too if its periodic check falls into the pause. Left to try: no repeats of a relay request while its hop is silent.
+Now that socket drops 109, and the callers lose 82. A second run of b7a7fb0 gave 98 and 71. In the simulation each caller sends nine datagrams, and searches too if its periodic check falls into the pause.
+Repeating a request only once a second while its hop is silent was tried there. The relay was sent 528 datagrams in place of 740, which is still twice what it holds, and a lost request would wait that second. It was not kept.
 
 **Tried.** Rounds of 2, 4, 8, 16, 16, 8 and then 2 probes, in place of 2 to 64 and then 8. The pause still lost 30, and failover missed its 3 s more often:
 
