@@ -25,3 +25,5 @@ An upgrade forgets the counter until the next frame.
 
 **Tests,** in `internal/plane`, each of which failed before: `TestNebulasFramesOnANewHopWaitForThoseOnTheOld`, `TestNebulasNewTunnelOnANewHopWaitsForTheOldHopsPath`, `TestRelayDropsWhatANebulasOldHopBringsTooLate`
 and `TestNebulaRelaysFramesOnANewHopWaitForThoseOnTheOld`.
+
+Both seeds were run once more, and lost nothing from the Nebula. Each still lost some packets between its two Laneways, which was not traced.
