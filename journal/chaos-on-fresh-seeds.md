@@ -51,3 +51,24 @@ A tester, a model, ran seeds 917301 to 917340 with `--older released`, on a heav
 It ran 17 of those 23 again at 3eac1156, where all but 02 failed too. Only 02 is traced, where fragments whose first was lost passed an earlier datagram.
 That showed again in 2 runs of 4, always at the host that ran 0.2.0, and before its upgrade. It is [that release's bug](bugs/fragments-pass-their-flow.md), which no sender can prevent. With this build on that host, 6 runs of 6 were clean.
 In 29, a thawed sender lost UDP to a Nebula, on both builds. Twice TCP stalled again, for up to 4.7 s, after a relay's failover.
+
+## Those seeds again, with every drop logged
+
+A developer, a model, ran 14 of the failing seeds at 316aa351, two at a time on four shared cores. Beside [the window's drops](bugs/window-drops-on-paths-with-room.md), which were in ten, some on paths that were full, it found these.
+
+| Seed | Cause |
+|---|---|
+| 917329 | [The thawed sender's backlog overflowed its pacer](bugs/backlog-overflows-a-nebulas-pacer.md). Fixed |
+| 917334 | UDP was lost late in pauses of 2.5 s or more, and no daemon dropped it. That fits a full queue in the device |
+| 917331, 917337, 917339 | Loss with a relayed Nebula, some of it as `late`. Not traced |
+| 917336 | 11 or more datagrams with a 1.6.1 behind a NAT, 0.6 s after the relay's renewal. No daemon logged a drop |
+| 88112 | The loss between Laneways came in three runs of four, just before the receiver's new tunnel to its 1.6.1 relay was up. That fits [a known bug](bugs/renewal-behind-a-nebula-relay-loses.md). Which relay the pair used was not checked |
+
+Seeds 77001 to 77020 then ran once each, with the window's first fix. **Eleven were clean,** and two more had only the network's reordering at a Nebula.
+
+| Seed | Reported |
+|---|---|
+| 77003, 77010, 77019 | `window_queue`, after loss that counted as an overflow. The last two had paths of 15 Mbit/s |
+| 77015 | 4,171 packets of a relayed 1.9.5 dropped as `no_epoch`, for 1.9 s after both ends had renewed within 0.4 s. Not traced |
+| 77008 | 93 datagrams of a relayed 1.10.3 out of order, after its relay was killed beside a renewal and an upgrade. Not traced |
+| 77003, 77007, 77008, 77010, 77011 | TCP with a Nebula stalled for 3 to 9 s, under faults of paths or hosts |

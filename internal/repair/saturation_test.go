@@ -1,9 +1,12 @@
 package repair
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/mono"
 )
 
@@ -78,4 +81,21 @@ func TestAFullPathThatLosesNothingStillSlowsTCP(t *testing.T) {
 			t.Errorf("at %v, the first packet was dropped after %v", rtt, dropped)
 		}
 	}
+}
+
+// A relay or a receiver that is short of CPU delays all that it is sent, by amounts that come and go. The path has four times the room that is needed.
+func TestADelayThatWandersCostsAStreamNoPacket(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	var late, until time.Duration
+	dropped, waiting := route{rate: 4e6, delay: func(elapsed time.Duration) time.Duration {
+		if elapsed >= until {
+			late, until = time.Duration(random.IntN(40))*ms, elapsed+100*ms
+		}
+		return 40*ms + late
+	}}.offer()
+	var symptom error
+	if dropped != 0 {
+		symptom = fmt.Errorf("a packet was dropped after %v, with %d bytes waiting", dropped, waiting)
+	}
+	knownbug.Always(t, "window-drops-on-paths-with-room", symptom)
 }

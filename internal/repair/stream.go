@@ -78,8 +78,8 @@ type Stream struct {
 	waiting      fifo[Record]
 	waitingBytes int
 	queue        window.Queue
-	// resentBy is when TCP will have sent again the last packet that the queue dropped.
-	resentBy mono.Time
+	// strictUntil is when the congestionMemory of its last drop ends.
+	strictUntil mono.Time
 
 	// kept has the records with offsets, from the first that is not wholly acknowledged. They end at end.
 	kept fifo[Record]
@@ -167,7 +167,7 @@ func (s *Stream) End() {
 
 // shed drops a packet of a stream that goes on.
 func (s *Stream) shed(r Record, now mono.Time) {
-	s.resentBy = now.Add(2 * s.maxWait())
+	s.strictUntil = now.Add(congestionMemory)
 	s.drop(r)
 }
 

@@ -23,6 +23,9 @@ const stripedQueue = 10 * time.Millisecond
 // For regroupTime after a stream has gained or lost legs, more are likely to follow. Its queue does not slow TCP meanwhile, as CUBIC would take many seconds to fill them.
 const regroupTime = 750 * time.Millisecond
 
+// congestionMemory outlasts the time that CUBIC takes to fill a long path again after a drop.
+const congestionMemory = 30 * time.Second
+
 // Subflow is a leg as one stream may use it.
 type Subflow struct {
 	Leg *Leg
@@ -160,9 +163,9 @@ func (s *Stream) answered(now mono.Time) bool {
 	return slices.ContainsFunc(s.subflows, func(sub *subflow) bool { return !sub.Leg.overdue(now) })
 }
 
-// congested reports whether s must keep its queue short: a path of its can carry no more, or a retransmission would wait behind that queue.
+// congested reports whether s must keep its queue short: a path of its can carry no more, or it has lately outrun one. A retransmission would wait behind that queue.
 func (s *Stream) congested(now mono.Time) bool {
-	return now < s.resentBy || slices.ContainsFunc(s.subflows, func(sub *subflow) bool { return sub.Leg.Window.Saturated() })
+	return now < s.strictUntil || slices.ContainsFunc(s.subflows, func(sub *subflow) bool { return sub.Leg.Window.Saturated() })
 }
 
 // hasRoom reports whether its legs may yet send what is waiting before that is too old.

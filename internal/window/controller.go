@@ -76,6 +76,7 @@ type Controller struct {
 	round      round
 	queue      pathQueue
 	level      level
+	saturation saturation
 	// full says that the window or the pace was the last round's limit.
 	full bool
 	// These are rates: the last round's, the smoothed one, and the highest that this has lately been.
@@ -84,8 +85,6 @@ type Controller struct {
 	peak, cliff float64
 	// squeezed counts rounds in a row. After an overflow, wary and held count down rounds, and overflowing epochs.
 	squeezed, wary, held, overflowing int
-	// evidence is what the queue has lately shown of a full path: see Saturated.
-	evidence int
 	// recovery is when the window was last cut. What was sent before then cannot cut it again.
 	recovery mono.Time
 }
@@ -173,7 +172,7 @@ func (c *Controller) endRound(now mono.Time) {
 	used := max(float64(r.peak), rate*c.span(c.queue.standing))
 
 	c.full = r.backlogged && used > c.size/2
-	c.weighQueue()
+	c.weighRound()
 	c.checkDispersion(rate)
 	switch {
 	case c.rerouted(rate, now.Sub(r.began)):
