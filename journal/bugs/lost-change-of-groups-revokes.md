@@ -18,7 +18,8 @@ By name and address, as the others are, an old policy would have given the grant
 A host that was demoted, and then revoked by the directory's blocklist, passed for one that was only demoted, and would have been renewed. The keys now wait too.
 And a ledger's own blocklist was judged before those grants were applied, which shut a sound host out.
 
-**Limit.** A host that has only its old certificate gains no group until the command is run again.
+**Still open.** A host that has only its old certificate gains no group until the command is run again, even if the ledger that has the change returns later. `TestAHostGainsAGroupThatOnlyAPolicyTellsOf` expects that failure.
+Signing from the policy's grant was not built: that is the union over a machine's keys, or the first step of a command that failed, and could give more than the operator chose.
 
 **Tests.** `TestAChangeOfGroupsThatOnlyAPolicyTellsOfRevokesNoHost`, `TestAnEphemeralHostOutlastsAChangeOfGroupsThatOnlyAPolicyTellsOf` and `TestPoliciesTellADemotionFromARevocationWheneverTheRowComes`.
 `TestALighthouseThatHasLostAGroupSinceTheBackupIsWaitedFor` used to wait for the lighthouse to be called revoked, and now waits for the entry.

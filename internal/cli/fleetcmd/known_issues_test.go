@@ -47,3 +47,21 @@ func TestAFailoverBlocksNoCertificateThatOnlyAnAbsentLedgerExplains(t *testing.T
 	}
 	knownbug.Always(t, "failover-with-no-witness-blocks-a-promoted-host", symptom)
 }
+
+func TestAHostGainsAGroupThatOnlyAPolicyTellsOf(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, server, pc := r.lighthouse(), r.add("server").start(), r.add("pc", "--groups", "render")
+	backup, first := r.backUp(), pc.cert()
+	r.run("groups", "pc", "gpu")
+	server.await("refusing the first certificate", func() bool { return !server.admits(first) })
+	r.restoreWithoutLedger(backup, north)
+	r.awaitSigning()
+	pc.launch()
+	pc.await("renewed", func() bool { return server.admits(pc.cert()) })
+	var symptom error
+	if len(pc.cert().Groups()) == 0 {
+		symptom = errors.New("it has lost its old group, and lacks the new one")
+	}
+	knownbug.Always(t, "lost-change-of-groups-revokes", symptom)
+}
