@@ -21,16 +21,16 @@ const (
 	intakeCut     = 0.9
 	maxIntakeCuts = 3
 	intakeRest    = 10 * time.Second
-	// Windows that are as small as they can be follow no limit, so none is under intakeFloor of what comes.
-	intakeFloor = 0.5
-	// It rises by intakeRise times the number of spans in a row that have lost next to nothing.
+	// It also rests if it would fall below intakeFloor of the rate that overflowed, and is lifted above intakeCeiling.
+	intakeFloor, intakeCeiling = 0.6, 1.2
+	// It rises by intakeRise times the number of spans in a row that have had no overflow.
 	intakeRise = 0.005
 )
 
 // intake finds a rate that keeps the peer's transfers from overflowing their queue.
 type intake struct {
-	// rate is in bytes a second, or 0 for no limit.
-	rate       float64
+	// rate is in bytes a second, or 0 for no limit. full is what came before that was set.
+	rate, full float64
 	cuts, calm int
 	rest       path.Backoff
 	sum        arrivals
@@ -43,6 +43,8 @@ type arrivals struct {
 	// least and most are the extremes of the readings' rates, and filled is the time for which the tunnel was filling a queue.
 	least, most float64
 	filled      time.Duration
+	// queued is the time for which the round trip showed one, whatever the limit was dropping.
+	queued time.Duration
 }
 
 func (a *arrivals) rate() float64 { return a.bytes / a.span.Seconds() }
@@ -70,6 +72,9 @@ func (w *Monitor) reviewIntake(v View, missed float64, span time.Duration, distu
 	if w.load.filling {
 		a.filled += span
 	}
+	if rtt := &w.current.RTT; rtt.Latest-rtt.Min >= standingQueue {
+		a.queued += span
+	}
 	if a.span < intakeSpan || a.came < intakeSample && a.span < 4*intakeSpan {
 		return
 	}
@@ -84,17 +89,15 @@ func (in *intake) judge(rtt time.Duration, now mono.Time) {
 	switch a := &in.sum; {
 	case in.rate == 0:
 		if a.came >= intakeSample && a.overflow() && a.came/a.span.Seconds()*rtt.Seconds() < maxIntakeFlight && now >= in.rest.At {
-			in.rate, in.cuts, in.calm = intakeCut*a.rate(), 1, 0
+			in.rate, in.full, in.cuts, in.calm = intakeCut*a.rate(), a.rate(), 1, 0
 		}
-	case a.refused == 0 && !a.overflow() || a.most < evenShare*in.rate: // the transfers have ended, or something else holds them back
+	case a.refused == 0 && !a.overflow() || a.most < evenShare*in.rate || in.rate > intakeCeiling*in.full: // that path no longer holds the transfers back
 		in.rate = 0
-	case a.loss() < heavyOverflow/2:
-		if in.cuts = 0; a.loss() < heavyOverflow/8 {
-			in.calm++
-		}
+	case a.loss() < heavyOverflow/2 || 2*a.queued < a.span: // with no queue, the loss is not theirs
+		in.cuts, in.calm = 0, in.calm+1
 		in.rate *= 1 + intakeRise*float64(in.calm)
-	case in.cuts < maxIntakeCuts:
-		in.rate, in.cuts, in.calm = max(intakeCut*min(in.rate, a.most), intakeFloor*a.rate()), in.cuts+1, 0
+	case in.cuts < maxIntakeCuts && intakeCut*in.rate >= intakeFloor*in.full:
+		in.rate, in.cuts, in.calm = intakeCut*in.rate, in.cuts+1, 0
 	default:
 		in.rate = 0
 		in.rest.Forgive(holdDown, now)

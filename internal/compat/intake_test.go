@@ -69,3 +69,19 @@ func TestLimitThatDoesNotHelpIsLifted(t *testing.T) {
 		t.Errorf("a limit stood for %.2f of the time", limited)
 	}
 }
+
+func TestOtherLossDoesNotWearALimitDown(t *testing.T) {
+	for _, queue := range []time.Duration{0, 20 * ms} { // the second is someone else's
+		r, lowest := newRig(10*ms), float64(capacity)
+		r.download(time.Minute, func(held bool) way {
+			if !held {
+				return overflowing
+			}
+			lowest = min(lowest, r.intake)
+			return way{loss: 0.013, queue: queue}
+		})
+		if floor := map[bool]float64{true: 0.7, false: 0.5}[queue == 0]; lowest < floor*capacity {
+			t.Errorf("with a queue of %v, the limit fell to %.2f of the path", queue, lowest/capacity)
+		}
+	}
+}

@@ -92,3 +92,8 @@ These counts are chance, so **that scene shows no gain**. The two that are left 
 **Cost.** Light UDP leaves a queue on the base's path half a second later.
 
 **Tests.** `TestBaseWithASlowFlowTakesOnlyAQuickerPathThatDoesNotFlap` and `TestEveryKindOfSlowUnrepairedFlowMakesItsLaneCareful`. The first two rows have no test of their own.
+
+## Counted again
+
+The expected failure's scene ran on 74 seeds, with a tap that would name the lane and move behind each landing. In those 592 faults no slow flow landed after 1 s, so there was none to trace, and no further fix was tried.
+By reading, two ways are still open. Light flows that are too many for the base are dealt to lanes with no proof, and a proof vouches for a path for 2 s.

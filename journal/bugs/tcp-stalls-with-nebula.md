@@ -54,7 +54,7 @@ So no failover, however quick, can make this script pass every time: the load al
 The receiver can drop segments in the queue's place, and unlike the queue it can spare retries. That is TCP's usual signal, and nothing is made up or changed.
 
 `plane/intake.go` holds all of a Nebula's data to a rate, by dropping only a transfer's new, long segments. One that repeats, or follows 100 ms of silence, always passes. They count as `window_queue`.
-`compat/intake.go` sets that rate at 0.9 of what came, once the tunnel has filled a queue evenly for 0.75 s and lost 3% to it. It rises while nothing is lost, and is cut again at 1.5%.
+`compat/intake.go` sets that rate at 0.9 of what came, once the tunnel has filled a queue evenly for 0.75 s and lost 3% to it. It is cut again if a queue stands and 1.5% is lost, and otherwise rises.
 If three cuts in a row do not help, the loss is someone else's, and the limit rests for 10 s or more. A tunnel with over 1,000 datagrams on their way has none.
 
 The script, with the variants side by side on four busy cores:
@@ -73,3 +73,23 @@ With the third row's settings, in one run each: BBR stalled for 1.8 s against 3.
 **What is left.** The first and third cases, a transfer's first two seconds, and paths so slow that windows cannot shrink any more. For the first, the only packet that would draw another acknowledgement is a second copy of one that Nebula has delivered, which promise 1 forbids.
 
 **Tests.** `TestNebulasTransfersAreKeptFromOverflowingTheirQueue` in `e2e`, and `intake_test.go` in `internal/compat` and `internal/plane`.
+
+### Other loss wore the limit down
+
+**Found by** a tester, a model, before any release: `v-core-intake-ratchets-a-nebula-down`. With 1% of random loss, transfers fell to a third of their rate, or less.
+
+**Cause.** The limit rose only with next to no loss, and was cut whenever chance took a span over 1.5%.
+
+**Fix.** It is cut only while the round trip shows a queue, and otherwise rises. Outside 0.6 to 1.2 of the rate that overflowed, it is lifted.
+
+| Mbit/s in the last 20 s, one run each on busy cores | No limit | With it |
+|---|---|---|
+| 16 transfers, 1% loss, 40 Mbit/s | 26 | 17 |
+| 32 transfers, 1% loss, 20 Mbit/s | 15 | 15 |
+| 8 transfers, 0.5% loss, 20 Mbit/s | 13 | 9.4 |
+
+So the cost can be a third. Four more runs of the first script with faults stalled for 1.8 s at most.
+
+**Failed.** Ending each limit after 15 s, or setting one only at 5%, left that cost as it was. With the second, one run of six stalled for 4.9 s.
+
+**Test.** `TestOtherLossDoesNotWearALimitDown`.
