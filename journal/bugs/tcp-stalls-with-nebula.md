@@ -82,11 +82,12 @@ With the third row's settings, in one run each: BBR stalled for 1.8 s against 3.
 
 **Fix.** It is cut only while the round trip shows a queue, and otherwise rises. Outside 0.6 to 1.2 of the rate that overflowed, it is lifted.
 
-| Mbit/s in the last 20 s, one run each on busy cores | No limit | With it |
-|---|---|---|
-| 16 transfers, 1% loss, 40 Mbit/s | 26 | 17 |
-| 32 transfers, 1% loss, 20 Mbit/s | 15 | 15 |
-| 8 transfers, 0.5% loss, 20 Mbit/s | 13 | 9.4 |
+| Mbit/s in the last 20 s, one run each | No limit | With it | On starved cores: no limit | With it |
+|---|---|---|---|---|
+| 16 transfers, 1% loss, 4 and then 40 Mbit/s | 37 | 32 | 26 | 17 |
+| The same at a steady 40 | 37 | 29 | | |
+| 32 transfers, 1% loss, 20 Mbit/s | 18 | 15 | 15 | 15 |
+| 8 transfers, 0.5% loss, 20 Mbit/s | 18 | 17 | 13 | 9.4 |
 
 So the cost can be a third. Four more runs of the first script with faults stalled for 1.8 s at most.
 
