@@ -28,8 +28,8 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
   A guess is the answer to a probe that the peer had sent to that link's address.
 - `audit-chaos` was clean on 27 of 39 fresh seeds, before most of the fixes that it led to. Seeds 7016 and 7120 lost packets, 7007, 7009, 7017 and 7111 stalled, and 7117 reordered fragments at a receiver of 0.2.0.
 - With `--ms 20 --older released --faults gentle,pauses,paths,hosts`, its seed 9301 had 308 packets out of order from a Nebula after a restart, in one run of three. Seed 9302 stalled TCP through a Nebula relay for 35 s.
-- In one of about 450 runs of `TestALinkComesAndGoes/to_Nebula/silent` on starved cores, TCP from the Nebula stalled for 5.3 s. So did one of 100 with a load of 180 on 32 cores, for 4.7 s.
-  Its logs show a search that reached the backup after over a second, and moved 0.75 s later. Acknowledgements were lost for 2.2 s, and [the rest was TCP's timeout](bugs/tcp-stalls-with-nebula.md). The median of those runs was 0.56 s.
+- In one of about 450 runs of `TestALinkComesAndGoes/to_Nebula/silent` on starved cores, TCP from the Nebula stalled for 5.3 s. With 10 copies on five busy cores, 3 of 200 stalled for 3.2 to 4.7 s.
+  The logs of one show a search that reached the backup after over a second, and moved 0.75 s later. Acknowledgements were lost for 2.2 s, and [the rest was TCP's timeout](bugs/tcp-stalls-with-nebula.md). With 3 copies, none of 60 failed, and UDP waited 0.5 s at most.
 
 ## Found by reading
 

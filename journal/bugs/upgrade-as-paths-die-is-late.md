@@ -23,6 +23,7 @@
 | All, with those stalls | 6,000 | 0 | 1.9 s |
 
 With all but the fourth, the real test failed 1 run of 1,140, at 4.1 s, with up to 60 copies on five cores. That run left no trace. The fourth cause was found in the trace of one that took 2.5 s.
+With all five fixes, 500 runs of 500 passed with 30 copies on five cores, and the longest stall was 2.0 s.
 
 **Failed attempt.** At first no report of older data cleared the path, even with later data out. An overloaded server's clients then moved for nothing, and `TestOverloadedServerIsNoFault` failed on 5 seeds of 16.
 
