@@ -20,7 +20,11 @@ const (
 )
 
 // SetSuspect says whether t's peer may be out of reach.
-func (t *Tunnel) SetSuspect(suspect bool) { t.suspect.Store(suspect) }
+func (t *Tunnel) SetSuspect(suspect bool) {
+	if t.suspect.Swap(suspect) && !suspect {
+		t.cleared.Add(1)
+	}
+}
 
 // Suspect returns what SetSuspect was last given.
 func (t *Tunnel) Suspect() bool { return t.suspect.Load() }

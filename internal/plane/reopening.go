@@ -27,6 +27,8 @@ const (
 	// A waiting update is looked at after a part in updateChecks of its age, within these bounds.
 	updateChecks                   = 8
 	minUpdateCheck, maxUpdateCheck = 2 * time.Millisecond, 100 * time.Millisecond
+	// updateQuiet is how long a busy peer has to be heard without a test.
+	updateQuiet = 10 * time.Millisecond
 )
 
 // shutWindows has the TCP flows of one queue that last offered no window, or whose update waits. The queue's lock guards it.
@@ -51,8 +53,9 @@ type windowUpdate struct {
 	peer  netip.Addr
 	// By caughtUp, unless that is 0, the sockets had yielded all that came before it was read.
 	read, caughtUp mono.Time
-	// tested is the tunnel that has been reported as unheard for it.
-	tested *Tunnel
+	// tested is the tunnel that has been reported as unheard for it, and cleared is that tunnel's count from just before.
+	tested  *Tunnel
+	cleared uint32
 }
 
 func (s *shutWindows) sweep(now mono.Time) {
@@ -155,12 +158,18 @@ func (p *Plane) reaches(u *windowUpdate, q *Ingress, now mono.Time) bool {
 		u.caughtUp = now
 	}
 	t := p.await(u.peer, q, gated{}, now)
+	if t == nil || u.caughtUp == 0 {
+		return false
+	}
+	// Another update may have the tunnel tested again before this one is looked at. And an answer may be too early to count.
+	cleared := t.cleared.Load()
+	answered := u.tested == t && cleared != u.cleared
 	switch {
-	case t == nil || u.caughtUp == 0:
-	case t.last.heard.get() > u.caughtUp && !t.Suspect():
+	case t.last.heard.get() > u.caughtUp && (answered || !t.Suspect()):
 		return true
-	case u.tested != t && p.notify(Event{Kind: EventUnheard, Tunnel: t}):
-		u.tested = t
+	case now.Sub(u.caughtUp) < updateQuiet:
+	case (u.tested != t || answered) && p.notify(Event{Kind: EventUnheard, Tunnel: t}):
+		u.tested, u.cleared = t, cleared
 	}
 	return false
 }

@@ -10,6 +10,7 @@ import (
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet"
 	"laneway/internal/packet/packettest"
+	"laneway/internal/plane"
 )
 
 func TestOnlyTheLatestUpdateOfALongShutWindowWaitsForItsPeer(t *testing.T) {
@@ -59,6 +60,48 @@ func TestOnlyTheLatestUpdateOfALongShutWindowWaitsForItsPeer(t *testing.T) {
 				w.flow()
 			}
 			expect(want)
+		})
+	}
+}
+
+// holdUpdate has a window open that was long shut. It returns a count of the tests that have been asked for.
+func holdUpdate(w *world, p *pair) (tests func() int) {
+	for _, window := range []uint16{0, 10} {
+		w.pass(time.Minute)
+		w.flow()
+		p.b.packets()
+		segment := packettest.Segment{Seq: 5, Ack: 7, Window: window, Flags: packet.ACK}
+		p.a.read(offloadtest.Super(packettest.TCP(netip.AddrPortFrom(p.a.v4, 1), netip.AddrPortFrom(p.b.v4, openPort), segment), 0))
+	}
+	return func() int {
+		return len(slices.DeleteFunc(slices.Clone(p.a.events), func(e plane.Event) bool { return e.Kind != plane.EventUnheard }))
+	}
+}
+
+func TestAWaitingUpdateAndTheTestsOfItsTunnel(t *testing.T) {
+	hear := func(w *world, p *pair) { newStream(p.b, p.a).send(1); w.flow() }
+	answer := func(p *pair) { p.ab.SetSuspect(true); p.ab.SetSuspect(false) }
+	for name, c := range map[string]struct {
+		then           func(*world, *pair)
+		after          time.Duration
+		tests, updates int
+	}{
+		"a busy peer is not tested":         {hear, 5 * ms, 0, 1},
+		"a silent one is, once":             {func(*world, *pair) {}, 50 * ms, 1, 0},
+		"an answer that was too early":      {func(_ *world, p *pair) { answer(p) }, 50 * ms, 2, 0},
+		"the next update's test has begun":  {func(w *world, p *pair) { hear(w, p); answer(p); p.ab.SetSuspect(true) }, 50 * ms, 1, 1},
+		"heard, but its test is unanswered": {func(w *world, p *pair) { hear(w, p); p.ab.SetSuspect(true) }, 50 * ms, 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, p := newPair(t, true)
+			tests := holdUpdate(w, p)
+			w.pass(c.after)
+			c.then(w, p)
+			w.pass(time.Second)
+			w.flow()
+			if updates := len(p.b.packets()); tests() != c.tests || updates != c.updates {
+				t.Errorf("%d tests and %d updates, want %d and %d", tests(), updates, c.tests, c.updates)
+			}
 		})
 	}
 }

@@ -66,7 +66,8 @@ type Tunnel struct {
 	confirming                  sync.Mutex
 	confirmed, laneway, removed atomic.Bool
 	primary, suspect            atomic.Bool
-	wakeDelay                   atomic.Int32 // how long after data an EventActive is due, or 0 if none is
+	cleared                     atomic.Uint32 // counts the times that it has ceased to be suspect
+	wakeDelay                   atomic.Int32  // how long after data an EventActive is due, or 0 if none is
 	peerEpoch, rank             atomic.Uint64
 	validation                  validation
 
