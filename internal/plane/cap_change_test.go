@@ -1,11 +1,14 @@
 package plane_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
+	"laneway/internal/mono"
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/plane"
 )
@@ -84,6 +87,34 @@ func TestFramesWithinARelaysCapDoNotWaitForItsTimer(t *testing.T) {
 		w.now = w.now.Add(5 * ms)
 	}
 	s.expectLost(0)
+}
+
+// One burst has to wait, and the timer then gets a core only once in 5 ms.
+func TestARelayWithALateTimerDropsNothingFarBelowItsCap(t *testing.T) {
+	w := newWorld(t)
+	a, r, b := w.start(1), w.start(2), w.start(3)
+	toB, toA := w.relay(a, r, b)
+	w.handshake(a, b, false, toB, toA).promote()
+	s, roomy := newStream(a, b), capOn(b)
+	roomy[0].Rate = 400e6
+	r.SetCaps(roomy)
+	s.send(150)
+	for range 200 {
+		s.send(80)
+		w.flow()
+		r.alarm = mono.Never
+		w.pass(5 * ms)
+		r.alarm = r.Expire(w.now)
+	}
+	for range 100 {
+		w.flow()
+		w.pass(10 * ms)
+	}
+	var symptom error
+	if lost := int(s.sent) - s.received(); lost > 0 {
+		symptom = fmt.Errorf("%d frames of %d were lost", lost, s.sent)
+	}
+	knownbug.Always(t, "relays-cap-drops-far-below-its-rate", symptom)
 }
 
 func TestAPathThatMovesToAnotherCapDropsNothing(t *testing.T) {

@@ -1,4 +1,4 @@
-# On busy cores, a relay's rate cap dropped frames far below its rate
+# Open: on starved cores, a relay's rate cap drops frames far below its rate
 
 **Found by** a developer, a model, with seeds 88108 and 917335 of `audit-chaos` and a build that logged each drop.
 
@@ -7,11 +7,11 @@
 **Cause.** Every frame under a cap waited for the timer's thread, which sends them one at a time, and at most 64 in a turn. It fell behind. CoDel then took the wait for congestion, and frames that were 400 ms old were dropped.
 [Making up for a late alarm](busy-host-drops-under-its-cap.md) gives that thread the credit, but not the time.
 
-**Fix.** Frames leave from the thread that read them, if none of their channel waits, and the cap's unused time covers them and all that does.
+**Partly fixed.** Frames leave from the thread that read them, if none of their channel waits, and the cap's unused time covers them and all that does.
 Beside eight busy loops on four cores, the relay then dropped nothing in two runs of 10 s, against 85 and 91 frames.
 
 **What is left.** A channel that has once had to wait stays with that thread until it has caught up. With a build and tests on the same cores, or three such fleets, the relay still dropped tens of thousands.
 Queueing frames in batches, and not sleeping between turns, were each tried once at that load: 15,673 and, with both, 82,307 drops against 54,892. That shows nothing, so neither was kept.
 A host's own packets also still wait for the timer, and lost up to 33 there.
 
-**Test.** `TestFramesWithinARelaysCapDoNotWaitForItsTimer`, in `internal/plane`.
+**Tests,** in `internal/plane`. `TestFramesWithinARelaysCapDoNotWaitForItsTimer` covers the fix. `TestARelayWithALateTimerDropsNothingFarBelowItsCap` is an expected failure for what is left. The same timer paces what goes to a Nebula, so most of its losses count as `pacing`. With a prompt timer it loses nothing.
