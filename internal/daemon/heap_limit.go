@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"math/bits"
 	"runtime/debug"
 
 	"laneway/internal/hostload"
@@ -23,7 +22,7 @@ func (p *parts) fitMemory() {
 	limit := hostload.MemoryLimit(readRuntime("/memory/classes/total:bytes"))
 	debug.SetMemoryLimit(int64(min(limit/4*3, givenLimit))) // the rest is for the kernel's share, and for growth during a collection
 	limit = min(limit, givenLimit)
-	table := 1 << (bits.Len64(min(max(limit/tableParts, leastTable), repair.MaxBytes)) - 1)
+	table := int(min(max(limit/tableParts, leastTable), repair.MaxBytes)) / leastTable * leastTable
 	if table == p.tableBytes {
 		return
 	}

@@ -15,6 +15,18 @@ With two workers in place of eight, it grew by 13 to 19 MiB in ten runs.
 
 **Cost.** In the test, with 50 MiB for the heap, 32 transfers carry 1 to 3.6 Gbit/s on four shared cores, and TCP resends what finds no room. A host with 4 GiB or more is unchanged.
 
+A tester's `v-core-small-host-loses-its-repair` shows a second cost. One peer may have half a table, and a sender whose share is full gives up repair, so CUBIC meets the path's own loss.
+The eighth was at first rounded down to a power of two, which took up to half of it away. It is now rounded to 1 MiB. With 8 transfers at 200 Mbit/s, 200 ms and 1% loss, on shared cores:
+
+| Sender's memory | Mbit/s at first | Now |
+|---|---|---|
+| 8 GiB | 170 to 180 | Not run again |
+| 250 MiB | 56 to 75 | 137 and 145 |
+| 128 MiB | 71 | 80 |
+
+So a small host is still slower on a long lossy path, with about half its memory or more unused. A receiver with 32 MiB fell from 85 to about 6 Mbit/s in one run, which this does not change.
+A larger part for `repair_bytes` was not tried, as it would take from the margin that keeps the daemon alive.
+
 **Not covered.** The limit of a cgroup is taken to be the daemon's alone, and `RLIMIT_AS` is not read. Tunnels and flows are not cut, so a hub still needs room for its peers.
 
 **Tests.** `TestASenderOutlivesALimitOnItsMemory` leaves a daemon 32 MiB more than it has when idle. It now waits until the daemon has seen the limit, and also requires that the transfers end byte-exact.
