@@ -143,9 +143,6 @@ func (f *failover) view(now mono.Time) path.View {
 	return v
 }
 
-// sizeOn returns the size at which a search validates a path.
-func (f *failover) sizeOn(p *path.Path) int { return min(f.mtu.size(), f.linkRoom(p)) }
-
 // needlesslyNarrow reports whether a path is on a link of ours that would have packets cut, while a search is answered on one that would not.
 func (f *failover) needlesslyNarrow(p *path.Path) bool {
 	search, size := f.manager.Failover(), f.mtu.size()

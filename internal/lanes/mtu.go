@@ -154,6 +154,9 @@ func (en *env) linkRoom(p *path.Path) int {
 	return max(minMTU, en.host.Links.Room(p.Route)-wire.Overhead)
 }
 
+// sizeOn returns the size that packets would be cut to on a path.
+func (en *env) sizeOn(p *path.Path) int { return min(en.mtu.size(), en.linkRoom(p)) }
+
 // publishMTU has the plane slice what may not pass.
 func (en *env) publishMTU() {
 	if en.mtu.unmeasured != 0 {

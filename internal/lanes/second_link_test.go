@@ -21,6 +21,8 @@ type secondLink struct {
 	ports map[uint16]bool
 	// firstIsDead drops what b sends to a's first address.
 	firstIsDead bool
+	// firstLoss drops a share of that.
+	firstLoss float64
 }
 
 // addSecondLink gives a that link, as eth1.
@@ -36,7 +38,7 @@ func (s scene) addSecondLink() *secondLink {
 	var passing bool
 	s.w.Net.Tap = func(d sim.Datagram) bool {
 		if d.To.Addr() != addr {
-			return passing || !link.firstIsDead || d.To.Addr() != s.a.Public
+			return passing || d.To.Addr() != s.a.Public || !link.firstIsDead && (link.firstLoss == 0 || s.w.Rand.Float64() > link.firstLoss)
 		}
 		link.received++
 		link.ports[d.From.Port()] = true

@@ -121,9 +121,8 @@ func (w twoWays) LookUp(q uplink.Query) uplink.Route {
 	return w.AnyLink[1:].LookUp(q)
 }
 
-// failOverBetween has b reach a and a's backup by links of two MTUs, kills the first, and returns for how long full packets were lost.
-func (s scene) failOverBetween(first, other int) time.Duration {
-	const gap = 20 * ms
+// linksOf has b reach a and a's backup by links of two MTUs.
+func (s scene) linksOf(first, other int) *secondLink {
 	s.a.Config.Tun.MTU, s.b.Config.Tun.MTU = 1440, 1440
 	backup := s.startWithBackup()
 	cards := uplinktest.AnyLink{
@@ -137,6 +136,13 @@ func (s scene) failOverBetween(first, other int) time.Duration {
 	s.w.Net.Tap = func(d sim.Datagram) bool {
 		return (d.From.Addr() != s.b.Public || d.To.Addr() == s.a.Public || len(d.Data)+28 <= other) && tap(d)
 	}
+	return backup
+}
+
+// failOverBetween kills the first of those links, and returns for how long full packets were lost.
+func (s scene) failOverBetween(first, other int) time.Duration {
+	const gap = 20 * ms
+	backup := s.linksOf(first, other)
 	long := s.w.AddFlow(s.b, s.a, gap, 1440)
 	s.w.Run(7 * second)
 	backup.firstIsDead = true
@@ -158,6 +164,20 @@ func TestFailoverToANarrowerLinkIsInTime(t *testing.T) {
 	eachSeed(t, 4, sim.Link{Delay: 175 * ms}, func(s scene) {
 		if lost := s.failOverBetween(1500, 1280); lost > 3*second {
 			s.Errorf("long packets were lost for %v", lost)
+		}
+	})
+}
+
+func TestALossyLinkIsLeftForANarrowerBackup(t *testing.T) {
+	eachSeed(t, 4, sim.Link{Delay: ms}, func(s scene) {
+		backup := s.linksOf(1500, 1400)
+		flow := s.w.AddFlow(s.b, s.a, 10*ms, 1000)
+		s.w.Run(7 * second)
+		backup.firstLoss = 0.3
+		s.w.Run(5 * second)
+		before := flow.Skipped()
+		if s.w.Run(5 * second); flow.Skipped() > before {
+			s.Errorf("%d more packets were lost", flow.Skipped()-before)
 		}
 	})
 }

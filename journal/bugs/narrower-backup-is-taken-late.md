@@ -13,3 +13,13 @@ In the simulation that takes 2.8 s at 280 ms and 3.2 s at 320 ms. With a backup 
 Such a path is not taken while the search is answered on a link that carries full packets. In the simulation the two backups now take equally long: 1.8 s at 280 ms, 2.2 s at 350 ms and 2.8 s at 440 ms.
 
 **Test.** `TestFailoverToANarrowerLinkIsInTime` in `internal/lanes`, which was an expected failure.
+
+## A lossy link was not left for one either
+
+**Found by** a tester, a model: `v-core-lossy-link-kept-for-a-narrower-backup`. 0.2.0 has it too. UDP lost 30% for all 24 s that were watched, in 5 runs of 6.
+
+**Cause.** A lossy link is left for one that passes a proof, which ended in a probe of the tunnel's full size.
+
+**Fix** (`lanes/uplinks.go`). That proof asks only for what the other link has room for. The script then passed 6 runs of 6. A search still refuses the narrower link while the wide one answers, as one lossy path is no reason to cut every packet.
+
+**Test.** `TestALossyLinkIsLeftForANarrowerBackup`.
