@@ -119,9 +119,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		PeerChanged: func(peer *pki.Peer, up bool) {
 			if up {
 				p.dns.PeerUp(peer)
-				if p.mesh.IsSilent(peer.Addrs[0]) { // as an inherited tunnel can be
-					p.dns.PeerSilent(peer)
-				}
+				p.dns.WeighNamesakes(peer, func(peer *pki.Peer) (bool, error) { return p.mesh.IsSilent(peer.Addrs[0]), nil })
 				p.met(peer)
 			} else {
 				p.dns.PeerDown(peer)

@@ -44,6 +44,21 @@ func TestASilentHostGivesItsNameToOneThatAnswers(t *testing.T) {
 	wantA(t, s, "db.", "10.0.0.3")
 }
 
+func TestAHostsArrivalHasItsNamesakesWeighedAtOnce(t *testing.T) {
+	s := start(t, serving())
+	standby, primary := namesakes()
+	arrive := func(peer, silent *pki.Peer) {
+		s.PeerUp(peer)
+		s.WeighNamesakes(peer, func(p *pki.Peer) (bool, error) { return p == silent, nil })
+	}
+	arrive(primary, primary)
+	arrive(standby, primary)
+	wantA(t, s, "db.", "10.0.0.2")
+	s.PeerDown(standby)
+	arrive(standby, nil)
+	wantA(t, s, "db.", "10.0.0.3")
+}
+
 func TestARestartLeavesANameWithTheHostThatWasRunning(t *testing.T) {
 	s, dir := start(t, serving()), statedir.Dir(t.TempDir())
 	running, retired := namesakes()

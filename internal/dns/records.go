@@ -21,18 +21,6 @@ const (
 	maxDeparted  = 1 << 17
 )
 
-// presence is how likely a host is to be running, least first.
-type presence int
-
-const (
-	gone presence = iota
-	// awaited was answering when the last process ended, and no host with its name has connected since.
-	awaited
-	// silent has a tunnel, but leaves tests unanswered.
-	silent
-	answering
-)
-
 // record is one host's claim to a name and to some addresses. Others may claim the same.
 type record struct {
 	name  string       // empty if DNS cannot carry it
@@ -170,37 +158,6 @@ func (z *zone) up(peer *pki.Peer, now mono.Time) {
 		if other.presence == awaited {
 			other.presence = gone
 		}
-	}
-}
-
-// rivalsFor returns the records of a name if it has several.
-func (z *zone) rivalsFor(name string) []*record {
-	if _, shared := z.shared[name]; shared {
-		return z.names[name]
-	}
-	return nil
-}
-
-// rivals returns the connected hosts whose name another has too.
-func (z *zone) rivals() (peers []*pki.Peer) {
-	z.mu.RLock()
-	defer z.mu.RUnlock()
-	for name := range z.shared {
-		for _, r := range z.names[name] {
-			if r.connected() {
-				peers = append(peers, r.peer)
-			}
-		}
-	}
-	return peers
-}
-
-func (z *zone) setPresence(peer *pki.Peer, p presence) {
-	z.mu.Lock()
-	defer z.mu.Unlock()
-	if r := z.hostAt(peer.Addrs[0]); r != nil && r.connected() && r.presence != p {
-		r.presence = p
-		z.changes++
 	}
 }
 

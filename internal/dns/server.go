@@ -176,25 +176,18 @@ func (s *Server) Addr() netip.AddrPort {
 // PeerUp records a connected peer. Of two with one name, the newer certificate wins.
 func (s *Server) PeerUp(peer *pki.Peer) { s.zone.up(peer, mono.Now()) }
 
-// PeerSilent says that a connected peer has stopped answering, until WeighRivals finds otherwise.
-func (s *Server) PeerSilent(peer *pki.Peer) { s.zone.setPresence(peer, silent) }
-
 // PeerDown withdraws a peer's certificate. Its name goes on resolving for a week.
 func (s *Server) PeerDown(peer *pki.Peer) { s.zone.down(peer, mono.Now()) }
 
 // WeighRivals asks of each connected host that shares its name whether it has stopped answering. One that has gives way to the others.
 // An error leaves the rest as they were.
 func (s *Server) WeighRivals(isSilent func(*pki.Peer) (bool, error)) {
-	for _, peer := range s.zone.rivals() {
-		switch is, err := isSilent(peer); {
-		case err != nil:
-			return
-		case is:
-			s.PeerSilent(peer)
-		default:
-			s.zone.setPresence(peer, answering)
-		}
-	}
+	s.zone.weigh(s.zone.rivals(), isSilent)
+}
+
+// WeighNamesakes is WeighRivals for the name of a peer that has just come up.
+func (s *Server) WeighNamesakes(peer *pki.Peer, isSilent func(*pki.Peer) (bool, error)) {
+	s.zone.weigh(s.zone.namesakes(peer), isSilent)
 }
 
 // Sweep forgets the names of hosts that left long ago.

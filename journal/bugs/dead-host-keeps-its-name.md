@@ -8,7 +8,7 @@
 
 **Cause.** The rank had two states, with a tunnel and without. A dead host's tunnel lasts for minutes, and a restart ends every tunnel, so in both cases the certificates' ages decided.
 
-**Fix** (`dns/records.go`). There are four: answering, silent, awaited and gone. A host is awaited if it was answering when the last process ended, until any host with its name connects.
+**Fix** (`dns/presence.go`). There are four: answering, silent, awaited and gone. A host is awaited if it was answering when the last process ended, until any host with its name connects.
 Every 2 s the daemon asks which hosts that share a name are silent. A lighthouse's own stop no longer counts as its hosts leaving.
 
 | Not chosen | Why |
@@ -19,7 +19,8 @@ Every 2 s the daemon asks which hosts that share a name are silent. A lighthouse
 
 **A wrong turn.** The first version took a failed question for an answer, so a stop could store a silent host as running.
 The next tester found that an upgrade forgot who was silent, and so gave the name back for 10 to 18 s (`v-fleet-upgrade-gives-a-dead-host-its-name-back`). That is now handed over, which mends status too.
+That fix marked such a host even if it had no rival, and nothing cleared the mark, so a later standby had the name for a second (`v-ops-returned-host-stays-silent-in-dns`). A host's arrival now has its namesakes weighed.
 
 **Cost.** The name moves 32 s after the death, where 0.2.0 moved it as soon as the standby connected. It follows [status](dead-host-looks-well.md), and is as late where that is.
 
-**Tests.** `TestASilentHostGivesItsNameToOneThatAnswers`, `TestARestartLeavesANameWithTheHostThatWasRunning`, `TestANameLeadsToItsHostThatIsRunning` and `TestAnUpgradedLighthouseStillShowsASilentHostUntilItIsHeard`. The scripts pass.
+**Tests.** `TestAHostsArrivalHasItsNamesakesWeighedAtOnce`, `TestASilentHostGivesItsNameToOneThatAnswers`, `TestARestartLeavesANameWithTheHostThatWasRunning`, `TestANameLeadsToItsHostThatIsRunning` and `TestAnUpgradedLighthouseStillShowsASilentHostUntilItIsHeard`. The scripts pass.
