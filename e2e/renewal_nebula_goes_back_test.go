@@ -56,6 +56,36 @@ func TestNebulaThatGoesBackToItsOldTunnelIsNotMuted(t *testing.T) {
 	}
 }
 
+// With our first closes lost, as in a full queue, about one Nebula in three goes back to the old tunnel at its next check. Its data there is dropped.
+func TestNebulaThatGoesBackToAClosedTunnelSoonHearsOfIt(t *testing.T) {
+	t.Parallel()
+	const nebulas = 8
+	s := newSite(t, lab.Options{Paths: 1})
+	var hosts []*lab.Host
+	for i := range nebulas {
+		hosts = append(hosts, s.host(fmt.Sprint("nebula", i), lab.NoNAT))
+	}
+	a := s.add("a", ours, lab.DaemonOptions{})
+	o := configured(lab.Settings{"timers.connection_alive_interval": 4})
+	o.Peers = []*lab.Host{a.Host}
+	flow := traffic.UDPOptions{Flows: 1, Rate: 50, Sizes: []int{200}}
+	var running loads
+	var last node
+	for _, h := range hosts {
+		last = s.start(h, binaries.Latest, o)
+		last.reach(a, patience)
+		check(t, last.shell("nft 'table inet lossy { chain in { type filter hook input priority 0; iifname eth0 udp dport 4242 @th,64,8 0x15 numgen inc mod 1000 < 3 drop; }; }'"))
+		running = append(running, startLoad(t, last.v4(), a.v4(), traffic.BulkOptions{}, flow), startLoad(t, a.v4(), last.v4(), traffic.BulkOptions{}, flow))
+	}
+	renew(a, last, a)
+	time.Sleep(9 * time.Second)
+	for _, l := range running.finish() {
+		if l.udp.LongestGap > 3*time.Second {
+			t.Errorf("%s stalled for %v", l.name, l.udp.LongestGap)
+		}
+	}
+}
+
 // Nebula sends on the tunnel that it has answered, so the successor must be able to read that answer.
 func TestUpgradeDuringARenewalLosesNothingFromNebula(t *testing.T) {
 	t.Parallel()

@@ -47,12 +47,17 @@ func (r *lifecycle) checkSpare(t *hostmap.Tunnel, now mono.Time) {
 	switch {
 	case !r.trusted(t, now): // a peer can keep a spare busy for as long as it likes
 		return
+	case t.Stage() == hostmap.Closing && d.toNebula && age < hostmap.FollowTime:
+		// If the close was lost and Nebula has gone back to this tunnel, all its data is being dropped.
+		if t.Activity().DataHeard > d.closed.Add(primary.RoundTrip()+compat.CloseAfter) {
+			r.Out.Close(t, now)
+			d.closed = now
+		}
 	case d.toNebula && age < 2*hostmap.FollowTime && t.JustTakenUp(now):
 	case t.Stage() == hostmap.Closing && d.repeats < maxRepeats && t.Activity().DataHeard > d.closed.Add(hostmap.DrainTime/2):
 		r.Out.Close(t, now) // the last was lost, since the peer has gone on sending on this tunnel
 		d.closed = now
 		d.repeats++
-	case t.Stage() == hostmap.Closing && d.toNebula && age < hostmap.FollowTime:
 	case t.Stage() == hostmap.Closing || primary.PeerRestartedSince(t.Tunnel):
 		r.remove(t, "replaced", now)
 		return
@@ -71,7 +76,11 @@ func (r *lifecycle) checkSpare(t *hostmap.Tunnel, now mono.Time) {
 		r.stopSending(t, now)
 		d.closed = now
 	}
-	d.timer.Set(now.Add(hostmap.DrainTime))
+	if t.Stage() == hostmap.Closing && d.toNebula && age < hostmap.FollowTime {
+		d.timer.Set(now.Add(compat.CloseAfter))
+	} else {
+		d.timer.Set(now.Add(hostmap.DrainTime))
+	}
 }
 
 // closeMayStrand reports whether closing the spare now could cost a Nebula its relay. The one with the lower address may go back to the

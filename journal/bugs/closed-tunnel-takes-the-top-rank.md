@@ -11,7 +11,7 @@ and a tunnel's first data always did.
 **Fix.** Nebula does not go back to a tunnel that we have closed, so such a tunnel takes no new rank. If it never had one, it gets one only if the primary has had no
 data since the close. First data that merely crosses the close is still delivered.
 
-**Cost.** If the close is lost and Nebula does go back, its data is dropped until the close is repeated, within 2 s.
+**Cost.** If the close is lost and Nebula does go back, its data is dropped until the close is [repeated](lost-close-mutes-a-nebula.md), within about 0.5 s.
 
 **Test.** `TestTunnelThatWeClosedTakesNoNewRank`, in `internal/plane`.
 
