@@ -22,7 +22,7 @@ So it leaves once, on whichever tunnel then works. A later packet of the flow se
 
 | Script | How it showed | Cause | Fix |
 |---|---|---|---|
-| `v-ops-updates-starve-each-other` | With 300 to 900 slow readers at 80 ms, new data took up to 2.9 s, against 0.15. With 600 it now took up to 0.26 in three runs. A fourth, beside a build and two other rigs, had 3.1, which is unexplained | Every update had the tunnel tested, and none left while a test was out | A peer that is heard within 10 ms is not tested. An update also leaves if a later one's test has begun since its own was answered |
+| `v-ops-updates-starve-each-other` | With 300 to 900 slow readers at 80 ms, new data took up to 2.9 s, against 0.15. With 600 it now took up to 0.26 in four runs, one of them beside twelve busy loops. A fifth, beside a build and two other rigs, had 3.1, which is unexplained | Every update had the tunnel tested, and none left while a test was out | A peer that is heard within 10 ms is not tested. An update also leaves if a later one's test has begun since its own was answered |
 | `v-ops-held-update-misses-its-answer` | On a LAN, an update waited for the sender's probe in 19 aimed tries of 44, and now in 0 of 25 | The time of hearing moves in steps of 1 ms, so an answer could go unnoticed. There was only one test | An answer that does not count draws another test |
 
 **Cost.** On an idle tunnel, a window that was shut for over 1 s opens one round trip and about 15 ms later, and on a busy one about 5 ms. Each packet from the device is checked for a window of 0.
