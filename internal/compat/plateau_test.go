@@ -1,9 +1,12 @@
 package compat_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/plane"
 )
 
@@ -86,5 +89,63 @@ func TestPathThatComesBackNarrowFromAnOutageIsLeftAtTheNextRetry(t *testing.T) {
 	r.receiveFull()
 	if r.run(time.Second); r.port == 0 {
 		t.Error("the tunnel has stayed")
+	}
+}
+
+// jittery is like lengthened, but each way's delay wanders by up to 8 ms, as on Wi-Fi.
+func jittery(seed uint64, before, after time.Duration) *rig {
+	r, dice := newRig(before), rand.New(rand.NewPCG(seed, 3))
+	base := before
+	var wander func()
+	wander = func() {
+		r.rtt = base + 2*time.Duration(dice.Int64N(int64(8*ms)))
+		r.after(100*ms, wander)
+	}
+	wander()
+	chat := func() { r.send(64, false); r.receive(64) }
+	r.every(200*ms, 2*time.Second, chat)
+	base = after
+	r.every(200*ms, 6*time.Second, chat)
+	return r
+}
+
+// stays returns an error if the tunnel stays on its path after a reroute, for any of ten seeds.
+func stays(before, after time.Duration, leaves func(*rig) bool) error {
+	var seeds []uint64
+	for seed := range uint64(10) {
+		if !leaves(jittery(seed, before, after)) {
+			seeds = append(seeds, seed)
+		}
+	}
+	if seeds != nil {
+		return fmt.Errorf("from %v to %v, the tunnel has stayed with seeds %v", before, after, seeds)
+	}
+	return nil
+}
+
+func TestLongerRouteWithJitterHidesNoFault(t *testing.T) {
+	for name, c := range map[string]struct {
+		rtt    time.Duration
+		leaves func(*rig) bool
+	}{
+		"narrow": {80 * ms, func(r *rig) bool {
+			r.back[0] = way{maxSize: 1000}
+			return r.every(200*ms, 10*time.Second, func() {
+				for range 10 {
+					r.receiveFull()
+				}
+				r.receive(64)
+			})
+		}},
+		"lossy": {30 * ms, func(r *rig) bool {
+			stream := func() { r.send(1000, false) }
+			r.every(5*ms, 5*time.Second, stream)
+			r.out[0] = way{loss: 0.3}
+			return r.every(5*ms, 30*time.Second, stream)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Always(t, "jitter-keeps-a-longer-route-a-queue", stays(20*ms, c.rtt, c.leaves))
+		})
 	}
 }

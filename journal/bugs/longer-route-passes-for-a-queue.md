@@ -20,4 +20,6 @@ A first version looked only at lost tests, and `TestShortDataThatIsLostInADeepQu
 
 **Limit.** A fault in the first 2 to 5 s after a reroute is still excused, and a way back that loses over 5% from that time on is excused for as long as it does. A new transfer whose first flight is lost in that time leaves only rare retries, which is [another bug](nebulas-rare-long-replies.md). That hung one pair of four on busy cores, before the excuse was made to end with the rise.
 
+A path with jitter has no such run, which is [still open](jitter-keeps-a-longer-route-a-queue.md).
+
 **Tests.** `TestLongerRouteDoesNotHideANarrowWayBack`, `TestLongerRouteIsNoExcuseForLoss` and `TestNarrowPathIsLeftThoughAllHaveBecomeLongerAndLossy`, in `internal/compat`.
