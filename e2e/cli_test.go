@@ -222,6 +222,7 @@ func TestCommandsKnowAPeerByItsDNSName(t *testing.T) {
 	a := s.add("a", ours, lab.DaemonOptions{})
 	a.command(0, "ping", "-c", "1", "files.farm.internal")
 	wantOutput(t, a.command(0, "status", "files.farm.internal"), "^files .* runs laneway")
+	wantOutput(t, lighthouse.command(0, "status", "files.farm.internal"), "^files .* runs laneway")
 	wantOutput(t, a.command(1, "status", "files.elsewhere"), "no tunnel to a peer named")
 	wantOutput(t, a.command(0, "close", "files.farm.internal"), "files")
 }

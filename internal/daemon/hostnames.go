@@ -75,6 +75,9 @@ func (p *parts) askName(ctx context.Context, name string, lighthouses []netip.Ad
 // lookUp returns the first address that any of the lighthouses has for a name, or says why there is none.
 // It waits until ctx ends for a lighthouse to which there is no tunnel yet.
 func (p *parts) lookUp(ctx context.Context, name string, lighthouses []netip.Addr) (netip.Addr, error) {
+	if addr := p.dns.Lookup(name); addr.IsValid() { // this host is one of them
+		return addr, nil
+	}
 	if len(lighthouses) == 0 {
 		return netip.Addr{}, errors.New("this host has no lighthouse to ask: try the peer's overlay address")
 	}

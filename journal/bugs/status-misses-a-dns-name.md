@@ -6,6 +6,6 @@
 
 **Cause.** They compared the name with the peers' certificates. Only the lighthouses know the suffix, and only `ping` asked them.
 
-**Fix.** Both ask too, for up to a second, if a name has a dot and no peer bears it.
+**Fix.** Both ask too, for up to a second, if a name has a dot and no peer bears it. A lighthouse first looks among its own names, which the first version left out.
 
 **Test.** `TestCommandsKnowAPeerByItsDNSName`.
