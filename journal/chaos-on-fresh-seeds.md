@@ -69,6 +69,13 @@ Seeds 77001 to 77020 then ran once each, with the window's first fix. **Eleven w
 | Seed | Reported |
 |---|---|
 | 77003, 77010, 77019 | `window_queue`, after loss that counted as an overflow. The last two had paths of 15 Mbit/s |
-| 77015 | 4,171 packets of a relayed 1.9.5 dropped as `no_epoch`, for 1.9 s after both ends had renewed within 0.4 s. Not traced |
-| 77008 | 93 datagrams of a relayed 1.10.3 out of order, after its relay was killed beside a renewal and an upgrade. Not traced |
+| 77015 | 4,171 packets of a relayed 1.9.5 dropped as `no_epoch`, for 1.9 s after both ends had renewed within 0.4 s. [Ours, and open](bugs/crossed-handshakes-on-two-ways-lose.md) |
+| 77008 | 93 datagrams of a relayed 1.10.3 out of order, after its relay was killed beside a renewal and an upgrade. Nebula's own: see below |
 | 77003, 77007, 77008, 77010, 77011 | TCP with a Nebula stalled for 3 to 9 s, under faults of paths or hosts |
+
+**77008** reordered 44 and 33 datagrams in two more runs of two. In all three, Nebula's log has `sentCachedPackets=100` for a handshake that had lasted through the outage.
+In the two whose logs were read in full, it had answered our call just before. So it sent new data on our tunnel, and then its old queue on its own.
+[Promise 2](../docs/promises.md#2-a-flow-arrives-in-order) leaves that queue out, but this script's checker does not. The counters were not compared.
+
+**77015** was clean in five more runs of eight. The others lost up to 50 datagrams from the Nebula at a time, and their drops were not logged.
+Renewing both ends over and over repeated its long loss, and led to [a drain that ended early](bugs/untimed-tunnel-ends-its-drain-early.md) and [one that is never answered](bugs/relay-and-nebula-renew-together.md).

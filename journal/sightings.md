@@ -19,7 +19,8 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 - A daemon of commit da8302b [vanished after an upgrade](bugs/refused-thread-ends-the-daemon.md).
 - Daemons that stopped together on one machine [waited over 10 s for its kernel](bugs/daemon-does-not-stop.md).
 - `TestOrderOfWholeAndFragmentedDatagrams` saw reordering once. It has passed in every full run since.
-- With a relayed Nebula, [one run dropped 4,171 packets as `no_epoch`, and one reordered 93](chaos-on-fresh-seeds.md#those-seeds-again-with-every-drop-logged).
+- Three runs of eight of `audit-chaos`'s seed 77015 [lost up to 50 datagrams at a time from a relayed 1.9.5](chaos-on-fresh-seeds.md#those-seeds-again-with-every-drop-logged).
+- We and a relayed 1.9.5 renewed together 30 times. Once, 11 datagrams to it were lost, and no Laneway on their way counted a drop.
 - With a 1.6.1 as one of two relays, [39 datagrams between Laneways were lost](chaos-on-fresh-seeds.md) after a renewal.
 - In runs with upgrades, up to 0.04% of UDP to a relayed Nebula was lost.
 - In a run of `audit-chaos`, a path grew 100 ms longer while its sender was paused, and [its last 17 datagrams were lost](bugs/longer-path-loses-its-last-packets.md).

@@ -1,11 +1,13 @@
 package plane_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"laneway/internal/firewall"
+	"laneway/internal/knownbug"
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -145,4 +147,35 @@ func TestALateFailoverSkipsOnlyPastUnprovedData(t *testing.T) {
 			t.Errorf("unproved: %t, and the next counter is %d", unproved, counter)
 		}
 	}
+}
+
+// We answer Nebula's call before it answers ours, but that answer reaches it last. So it sends on our tunnel, and then on its own.
+func TestCrossedHandshakesLoseNothing(t *testing.T) {
+	cross := func(t *testing.T, port int) (lost int) {
+		w, old := newPair(t, false)
+		nebula, ours := old.a, old.b
+		flow := newStream(nebula, ours)
+		flow.five()
+		w.pass(time.Second)
+		theirs := w.handshake(nebula, ours, false, ours.via(0), nebula.via(0))
+		w.pass(600 * ms)
+		w.connect(ours, nebula, false, port)
+		w.arriveBy(port, flow.fiveDelayed()...)
+		w.pass(120 * ms)
+		theirs.promote()
+		flow.keepSending()
+		return int(flow.sent) - flow.received()
+	}
+	t.Run("by one way", func(t *testing.T) {
+		if lost := cross(t, 0); lost != 0 {
+			t.Errorf("%d packets were lost", lost)
+		}
+	})
+	t.Run("by two ways", func(t *testing.T) {
+		var symptom error
+		if lost := cross(t, 1); lost != 0 {
+			symptom = fmt.Errorf("%d packets were lost", lost)
+		}
+		knownbug.Always(t, "crossed-handshakes-on-two-ways-lose", symptom)
+	})
 }

@@ -1,9 +1,11 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -24,6 +26,32 @@ func TestRelayedTunnelIsRenewedByTheRelayThatCarriesIt(t *testing.T) {
 		s.run(10 * second)
 		s.want(a.Stats().Counters.Answered > before, "the new certificate has not reached the peer")
 		s.stallsAtMost(second, flows)
+	})
+}
+
+// sendFarBy has a and b meet through hub, with 150 ms in each hop, and then starts a flow from a.
+func (s scene) sendFarBy(hub, a, b *sim.Host) *sim.Flow {
+	s.apart(hub, nil)
+	s.Net.SetAll(sim.Link{Delay: 150 * ms})
+	s.startAll()
+	s.AddFlow(b, a, 20*ms, 100)
+	s.AddFlow(a, b, 20*ms, 100)
+	s.run(8 * second)
+	return s.AddFlow(a, b, 5*ms, 100)
+}
+
+// Our entry at the relay moves before the tunnel that we have answered has been timed.
+func TestFarNebulaThatRenewsJustAfterUsLosesNothing(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		ours, nebula, hub := s.relayToNebula()
+		nebula.Config.Timers.ConnectionAlive = 100 * ms // so that it renews at once
+		flow := s.sendFarBy(hub, ours, nebula)
+		ours.Reissue(func(*pkitest.Host) {})
+		ours.Reload()
+		s.run(1700 * ms)
+		s.renew(nebula, ours)
+		s.run(5 * second)
+		s.nothingLost([]*sim.Flow{flow})
 	})
 }
 
@@ -109,4 +137,24 @@ func TestRenewedHopKeepsOffPathsThatHaveLongBeenDead(t *testing.T) {
 		}
 		s.nothingLost(during)
 	})
+}
+
+// About half of all seeds show it.
+func TestFarNebulaAndItsRelayRenewTogether(t *testing.T) {
+	var symptom error
+	for seed := uint64(1); seed <= 16 && symptom == nil; seed++ {
+		s := newScene(t, seed)
+		ours, nebula, hub := s.relayToNebula()
+		flow := s.sendFarBy(hub, ours, nebula)
+		for _, h := range []*sim.Host{nebula, hub} {
+			h.Reissue(func(*pkitest.Host) {})
+			h.Reload()
+		}
+		s.run(10 * second)
+		flow.Stop()
+		if s.run(second); flow.Lost() > 0 {
+			symptom = fmt.Errorf("seed %d lost %d of %d packets", seed, flow.Lost(), flow.Sent)
+		}
+	}
+	knownbug.Always(t, "relay-and-nebula-renew-together", symptom)
 }

@@ -61,13 +61,24 @@ func (n *Paths) Drain(t *hostmap.Tunnel, now mono.Time) {
 		return
 	}
 	*d = drain{tunnel: t, path: t.Path(), way: wayOf(t.Path()), label: d.nextLabel()}
-	limit := t.RoundTrip() + drainLimit
+	limit := drainRoundTrip(t) + drainLimit
 	if plane.HoldsFrames(t.Path(), now) {
 		limit += holdDelay
 	}
 	d.limit = n.Timers.New(func(now mono.Time) { n.undrained(t.Peer, now) })
 	d.limit.Set(now.Add(limit))
 	t.Drain(d.label, now)
+}
+
+// drainRoundTrip returns t's round trip. A tunnel that we answered has none at first, and then goes by the longest of its peer's others.
+func drainRoundTrip(t *hostmap.Tunnel) time.Duration {
+	rtt := t.RoundTrip()
+	if rtt == 0 {
+		for _, other := range t.Peer.Tunnels() {
+			rtt = max(rtt, other.RoundTrip())
+		}
+	}
+	return rtt
 }
 
 // drained ends a drain, and lets what it has held take the primary's path.
