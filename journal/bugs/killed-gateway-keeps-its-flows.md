@@ -19,7 +19,7 @@ That reset is for an address and port that the connection never had at the serve
 
 **Cost.** UDP too takes the other gateway during a pause of over half a second, and so may come from another address for that long. A true reset through a stand-in is dropped until the silent gateway's tunnel ends.
 
-**Limit.** A Nebula gateway that is reached through a relay has no search, so its flows still wait for its tunnel to end.
+**A limit that did not show.** By reading, a Nebula gateway behind a relay has no search, and would keep its flows. In three runs with a relayed 1.11.1, behind either kind of relay, TCP stalled for only 1.5 s and UDP for 0.7 s. That has no test.
 
 **Tests.** `TestRoutingLeavesAKilledGateway`, which failed before, and `TestRoutingResetsNoConnectionOfAPausedGatewayThatMasquerades`, in `e2e`. `internal/plane/bypass_test.go` has each rule.
 
