@@ -21,7 +21,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(SendSocket{}, "Card"),
 	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotBefore", "NotAfter", "CertPEM", "Recalled", "Awaited"),
 	cmpopts.IgnoreFields(Lane{}, "Pace", "Failing"),
-	cmpopts.IgnoreFields(Tunnel{}, "Suspect", "Silent"),
+	cmpopts.IgnoreFields(Tunnel{}, "Suspect", "Silent", "NamedVersion"),
 	cmpopts.IgnoreFields(Fragmented{}, "Unsent"),
 	cmpopts.IgnoreFields(Window{}, "Partial", "Arriving"),
 	cmpopts.IgnoreFields(State{}, "Closes", "FirstCalls", "LastWays", "LearnsNames", "NATSessions", "Departed", "LateSenders", "Stranded"),

@@ -375,6 +375,8 @@ type Tunnel struct {
 	Suspect bool
 	// Silent says that such a test, or a poll, was overdue.
 	Silent bool
+	// NamedVersion says that the handshake named its certificate's version, which tells a newer Nebula from an old one.
+	NamedVersion bool
 	// Alias is the address from which a Nebula peer answers what is sent to AliasOf.
 	Alias, AliasOf netip.AddrPort
 	// RelaySalt gives the indexes of its relay entries, and RelayLapsed says that one has expired that Nebula may still use.

@@ -74,7 +74,7 @@ func (m *Mesh) saveTunnel(t *hostmap.Tunnel, saver *plane.Saver, now mono.Time) 
 	saved := handover.Tunnel{
 		Cert: saveCert(t), OwnVersion: uint8(t.Own.Cert.Version()), OwnFingerprint: t.Own.Fingerprint,
 		Unconfirmed: t.Stage() == hostmap.Unconfirmed, Closing: t.Stage() == hostmap.Closing, Age: now.Sub(t.Created), RTT: t.RoundTrip(),
-		Session: saver.Session(t.Tunnel), Suspect: t.Suspect(), Silent: suspect(t),
+		Session: saver.Session(t.Tunnel), Suspect: t.Suspect(), Silent: suspect(t), NamedVersion: t.NamedVersion,
 	}
 	saved.ConfirmedAfter = max(0, t.ConfirmedAt.Sub(t.Created))
 	m.nebulaPaths.SaveTunnel(t, &saved, now)
@@ -187,7 +187,7 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 		own = *held
 	}
 	own.Fingerprint = saved.OwnFingerprint
-	t := &hostmap.Tunnel{Tunnel: pt, Cert: peer, Own: &own, Created: now.Add(-saved.Age), RTT: saved.RTT}
+	t := &hostmap.Tunnel{Tunnel: pt, Cert: peer, Own: &own, Created: now.Add(-saved.Age), RTT: saved.RTT, NamedVersion: saved.NamedVersion}
 	h.table.Insert(t)
 	h.tunnels = append(h.tunnels, inherited{Tunnel: t, saved: saved, of: of})
 	if err := h.relays.Inherit(t, saved, now); err != nil {
