@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -48,6 +50,34 @@ func stayOnLossyLink(t *testing.T, pair linked) error {
 		return fmt.Errorf("the lossy link has %.2f of what is sent", 1-sent)
 	}
 	return nil
+}
+
+func TestFullSizeUDPLeavesALossyLinkAtALongRoundTrip(t *testing.T) {
+	t.Parallel()
+	l := lab.ForTest(t, lab.Options{Paths: 2, Path: lab.Path{Delay: 20 * time.Millisecond}})
+	hostA, hostB := addHost(t, l, ranked), addHost(t, l, oneLink)
+	a, b := startNode(t, hostA, software(t, ours)), startNode(t, hostB, software(t, ours))
+	b.reach(a, patience)
+	ctx, stop := context.WithCancel(t.Context())
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	defer stop()
+	for _, way := range [][2]node{{a, b}, {b, a}} {
+		senders.Go(func() {
+			if _, err := traffic.UDP(ctx, way[0].v4(), way[1].v4(), traffic.UDPOptions{Flows: 8, Rate: 400, Sizes: []int{1400}}); err != nil && ctx.Err() == nil {
+				t.Error(err)
+			}
+		})
+	}
+	time.Sleep(4 * time.Second)
+	loseFromFirstLink(a, b, 30)
+	check(t, a.shell("nft 'table ip lossy { chain in { type filter hook input priority 0; iifname eth0 numgen random mod 100 < 30 drop; }; }'"))
+	time.Sleep(failoverLimit)
+	var symptom error
+	if sent, received := a.secondShare(); min(sent, received) < 0.9 {
+		symptom = fmt.Errorf("the lossy link has %.2f of what is sent and %.2f of what is received", 1-sent, 1-received)
+	}
+	knownbug.Sometimes(t, "lossy-link-is-kept-at-40-ms", symptom)
 }
 
 func TestLossOnALinkThatHasBeenLeftNarrowsNoTunnel(t *testing.T) {

@@ -1,10 +1,12 @@
 package lanes_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
 	"laneway/internal/sim"
@@ -170,16 +172,32 @@ func TestFailoverToANarrowerLinkIsInTime(t *testing.T) {
 
 func TestALossyLinkIsLeftForANarrowerBackup(t *testing.T) {
 	eachSeed(t, 4, sim.Link{Delay: ms}, func(s scene) {
-		backup := s.linksOf(1500, 1400)
-		flow := s.w.AddFlow(s.b, s.a, 10*ms, 1000)
-		s.w.Run(7 * second)
-		backup.firstLoss = 0.3
-		s.w.Run(5 * second)
-		before := flow.Skipped()
-		if s.w.Run(5 * second); flow.Skipped() > before {
-			s.Errorf("%d more packets were lost", flow.Skipped()-before)
-		}
+		s.check(s.keepLossyLink(s.linksOf(1500, 1400)))
 	})
+}
+
+func TestALossyLinkIsLeftForThePeersNarrowerBackup(t *testing.T) {
+	eachSeed(t, 4, sim.Link{Delay: ms}, func(s scene) {
+		backup := s.linksOf(1500, 1500)
+		tap := s.w.Net.Tap
+		s.w.Net.Tap = func(d sim.Datagram) bool {
+			return (d.From.Addr() != s.b.Public || d.To.Addr() == s.a.Public || len(d.Data)+28 <= 1400) && tap(d)
+		}
+		knownbug.Sometimes(s, "lossy-link-is-kept-by-the-peer", s.keepLossyLink(backup))
+	})
+}
+
+// keepLossyLink has a's first link lose 30% of what b sends, and returns an error if packets are still lost 5 s later.
+func (s scene) keepLossyLink(backup *secondLink) error {
+	flow := s.w.AddFlow(s.b, s.a, 10*ms, 1000)
+	s.w.Run(7 * second)
+	backup.firstLoss = 0.3
+	s.w.Run(5 * second)
+	before := flow.Skipped()
+	if s.w.Run(5 * second); flow.Skipped() > before {
+		return fmt.Errorf("%d more packets were lost", flow.Skipped()-before)
+	}
+	return nil
 }
 
 func TestANarrowPathIsLeftThoughAllHaveBecomeLongerAndLossy(t *testing.T) {
