@@ -58,6 +58,7 @@ func (r *lifecycle) checkSpare(t *hostmap.Tunnel, now mono.Time) {
 		r.Out.Close(t, now) // the last was lost, since the peer has gone on sending on this tunnel
 		d.closed = now
 		d.repeats++
+	case t.Stage() == hostmap.Closing && d.toNebula && now.Sub(d.closed) < hostmap.DrainTime:
 	case t.Stage() == hostmap.Closing || primary.PeerRestartedSince(t.Tunnel):
 		r.remove(t, "replaced", now)
 		return

@@ -17,6 +17,8 @@ That run has no record of the closes themselves. A test that drops three of them
 | Dropped data does not count as heard, so nothing repeats the close | It does count |
 | A test with a check each second | Nebula then comes forward again by itself after 1 s, so it passed without the fix |
 
+A tester read that the quicker looks could then end a tunnel 250 ms after a late close, with its data still on the way. It now always receives for 2 s after one. That was not shown on real daemons, and has no test of its own.
+
 **Not chosen.** [Confirmed closes](../confirmed-closes.md) for every replaced tunnel would add a recv_error and more copies to each renewal, and hold up relay requests.
 
 **Test.** `TestNebulaThatGoesBackToAClosedTunnelSoonHearsOfIt`.
