@@ -79,3 +79,15 @@ In the two whose logs were read in full, it had answered our call just before. S
 
 **77015** was clean in five more runs of eight. The others lost up to 50 datagrams from the Nebula at a time, and their drops were not logged.
 Renewing both ends over and over repeated its long loss, and led to [a drain that ended early](bugs/untimed-tunnel-ends-its-drain-early.md) and [one that is never answered](bugs/relay-and-nebula-renew-together.md).
+
+## At 1d09b9ca
+
+Seeds 4101 to 4120 ran once each, four at a time on ten cores, beside the drill. **Fourteen were clean. This build reordered nothing in any.** Drops were not logged.
+
+| Seed | Reported |
+|---|---|
+| 4103, 4108 | The network's own reordering, at a Nebula |
+| 4112 | Fragments passed their flow at a host on 0.2.0, which is that release's bug |
+| 4119 | TCP lost between Laneways, with 3,129 `window_queue` drops at the sender. The round trip was 300 ms, and paths grew longer. [Open](bugs/window-drops-on-paths-with-room.md) |
+| 4107 | On paths of 15 Mbit/s, TCP from a Nebula lost segments that the network had not, and stalled for 3.1 s. That fits [the limit on its transfers](bugs/tcp-stalls-with-nebula.md), whose drops count as `window_queue` |
+| 4102 | TCP from a 1.6.1 behind a NAT stalled for 6.1 s, under 2% loss |

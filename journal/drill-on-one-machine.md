@@ -17,3 +17,6 @@ The whole machine was 50 to 65% busy, so those 24 cores had little to spare.
 Its figures are in [the later entry](drill-of-900.md#earlier-runs). One mixed pair of 768 took 6.8 s to meet after the restart, where the 99th percentile was 1.2 s. The drill does not judge that, and it is not traced.
 
 At 2c735f4, after the last fix, 360 hosts held every promise again, in one run. The slowest first answer after the restart took 1.3 s between Laneways and 1.6 s in a mixed pair.
+
+At 1d09b9ca, 270 hosts on 18 cores held every promise, in one run with seed 91315126, while other tests used the other cores. With a path dead, no pair with a Laneway was silent for over 0.5 s.
+A site that was down for 5 s silenced Laneway pairs for up to 7.7 s, mixed ones for 8.3 and Nebula pairs for 7.2.

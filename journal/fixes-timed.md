@@ -43,3 +43,20 @@ The same method, on an idle host, with five runs of each. The fixes to narrow li
 | `single` | 10.5 (9.6–11.1) | 10.6 (9.7–10.9) | 3.26, 3.24 |
 
 `main-loss` has the lower median for the fourth time, by 2%, though the slowest run was 74acca17's. What the fixes cost a relay, or a Nebula's peer, was not timed.
+
+## At d53101e7
+
+The same method, with five runs of each. The fixes to a window's queue, memory, shut windows, gateways and a relay's holds are in. Later commits change only held window updates, small hosts' tables and the control path.
+
+| Median (range) | Gbit/s at 74acca17 | At d53101e7 | Gbit per CPU-second, before and after |
+|---|---|---|---|
+| `main` | 18.2 (17.2–18.4) | 18.3 (17.7–18.4) | 2.39, 2.68 |
+| `main-loss` | 17.9 (17.1–18.1) | **17.8 (17.5–17.9)** | 2.47, 2.66 |
+| `unshaped8` | 38.3 (36.9–38.8) | 38.4 (**34.0**–40.4) | 2.80, 2.83 |
+| `single` | 10.5 (10.0–11.1) | **10.1 (9.8–11.3)** | 3.21, 3.10 |
+| `flows1000` | 34.6 (34.0–36.3) | 35.0 (33.0–35.4) | 1.73, 1.74 |
+
+Five runs at eef16a9b, part way, gave `main-loss` 17.8 (16.7–18.0) against 18.1 (18.0–18.1), `unshaped8` 38.5 (34.4–38.9) against 39.1 (37.1–40.5), and the same medians to within 1% for `main` and `single`.
+So `main-loss` costs 1 to 2%. `unshaped8` fell to about 34 in three of these ten runs, each with 12 busy cores for 14, and in none of 74acca17's. That is not traced.
+
+These cases have no relay and no Nebula. [A Nebula's transfers that overflow a path](bugs/tcp-stalls-with-nebula.md) and [a host with little memory](bugs/memory-limit-ends-a-sender.md) were timed in their own files, on shared cores.

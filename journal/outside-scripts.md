@@ -24,3 +24,15 @@ Models ran each script once, on busy cores, at commits from e63b8897 to ba122c89
 | `field-pace-holds-fast-nebula-back` | Made no tunnel. The build of Nebula that it needs was not there |
 | `ledger-own-lighthouse-is-the-second-copy`, `ledger-second-restore-wipes-the-ledger` | Their set-up needs a join that no counting ledger stores, which is now refused |
 | `ledger-restore-blocks-for-ever` | Takes the export's digest for an entry. A corrected copy passes |
+
+## The rerun after 316aa351
+
+Each script ran once on busy cores: those of the packet path at a9bf03a5, and the fleet's at d53101e7. The `record-*` scripts were not run. Of 205, all passed but the three `ledger-*` and `field-pace-holds-fast-nebula-back` above, and these:
+
+| Script | Result |
+|---|---|
+| `user-downloads-into-a-nat`, `user-hard-nats-get-no-lanes` | Each missed its rate. Side by side on four cores, 316aa351 missed it by as much |
+| `field-throttled-lane-is-kept` | 15 s on a throttled path. It depends on the machine's speed, and was not run again |
+| `packets-changed-cap-drops` | Lost 8 datagrams. Beside busy loops, 316aa351 loses as often |
+| `audit-paused-relay-reorders-from-nebula` | A daemon did not start, as the kernel refused its IPv6 route. Not run again |
+| `admin-purge-deletes-a-members-state`, `admin-unit-cannot-read-what-root-signs` | Stopped early when run from a linked work tree. Both pass from a clone |

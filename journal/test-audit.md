@@ -500,3 +500,17 @@ Three testers, all models, read the hunks that remove a line. None had written a
 | `TestAHostThatMissedALighthousesPromotionStillAdmitsIt` | It waits for directions. Admitting at once had let a demoted lighthouse in |
 | `TestVersionOneCertificateLeavesAHostItsIPv6Address` | It covers only one key, by design |
 | `TestNebulaBehindANebulaRelayResumesAfterItsPeerCrashes`, `TestStreamFromNebulaLeavesEachLossyPathInTime` | They were expected failures. The first now asserts once the closes are saved, and the second allows 1 late fault in 50 |
+
+## From 316aa351 to 1d09b9ca
+
+Five testers, all models, read the hunks that remove a line. None had written any. Most turn an expected failure into an assertion. These ask for less, or changed their set-up:
+
+| Test | Change |
+|---|---|
+| `TestASenderOutlivesALimitOnItsMemory` | It must now pass, byte for byte. But it waits until the daemon has seen its limit, so one that is lowered under load is not tested, and its grace grew from 1 s to 30 |
+| `TestOneConnectionThatFillsASlowPathIsNamed` | It must now pass at both ends. It polls, so a verdict that flickers would pass; a simulated test covers that |
+| `TestAFullQueueKeepsRetriesAndTheNewestPacket` | Its path marks first, so it no longer covers a leg that has not been measured |
+| `TestSomePathTakesEachGatewayOfALink` | It tries 48 ports for 32, as half are now held |
+| `TestANameLeadsToItsHostThatIsRunning`, which is new | It asks again if no answer comes. A wrong one still fails it |
+
+`TestSwampedServerIsSearchedForSparingly` is unchanged, but now fails 1 seed of 30, outside CI's, where it failed none.

@@ -94,3 +94,12 @@ So the cost can be a third. Four more runs of the first script with faults stall
 **Failed.** Ending each limit after 15 s, or setting one only at 5%, left that cost as it was. With the second, one run of six stalled for 4.9 s.
 
 **Test.** `TestOtherLossDoesNotWearALimitDown`.
+
+## It can still fail `TestPromisesHoldInChaos`
+
+That test ran 22 times on busy cores, at d53101e7 and just after 1d09b9ca, and failed twice. Each was one connection from a Nebula, and each is this bug, in a form that the test's excuse did not match. The excuse was not widened.
+
+| Seed or run | Stall | From the record |
+|---|---|---|
+| 865136347, with 64% of the lab's packets late | 5.7 s | Its opening had been slow, which left a timeout of 1.9 s. Its next retry met an overflow of the way back |
+| A run with 28% late | 3.4 s | Its path overflowed throughout, and took the retries at 0.2, 0.7 and 1.6 s |
