@@ -10,6 +10,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/order"
 	"laneway/internal/packet"
+	"laneway/internal/seal"
 	"laneway/internal/turn"
 	"laneway/internal/wire"
 )
@@ -24,7 +25,7 @@ const (
 // receiver is one key's receiving half: a leg, Nebula's session or lane control.
 type receiver struct {
 	lane *Lane
-	key  key
+	key  seal.Key
 	leg  uint16
 
 	// mu is held from the replay check until the device has the packets.

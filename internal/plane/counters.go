@@ -66,12 +66,12 @@ type longSent struct {
 }
 
 func (l *longSent) note(c *sendBatch, now mono.Time) {
-	for _, gso := range c.cuts {
-		if gso.segment < longPacket {
+	for _, gso := range c.Finish() {
+		if gso.Segment < longPacket {
 			continue
 		}
-		if l.count++; gso.segment >= l.longest || now.Sub(l.at) > time.Second {
-			l.longest, l.at = gso.segment, now
+		if l.count++; gso.Segment >= l.longest || now.Sub(l.at) > time.Second {
+			l.longest, l.at = gso.Segment, now
 		}
 	}
 }

@@ -7,12 +7,13 @@ import (
 	"pgregory.net/rapid"
 
 	"laneway/internal/config"
+	"laneway/internal/seal"
 	"laneway/internal/wire"
 )
 
 // GRO can put datagrams of any kind in one GSO batch.
 func TestPackedBodiesSurviveTheRestOfTheirBatch(t *testing.T) {
-	k, iv := newKey(config.CipherAES, func() secret { return secret{} }, true, nil), new(nonce)[:]
+	k, iv := seal.NewKey(config.CipherAES, func() secret { return secret{} }, true, nil), new(seal.Nonce)[:]
 	kinds := []wire.PayloadType{wire.PayloadHead, wire.PayloadSlice, wire.PayloadSlice, wire.PayloadBare}
 	rapid.Check(t, func(t *rapid.T) {
 		var p decryptBuffer

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"laneway/internal/index"
 	"laneway/internal/mono"
 	"laneway/internal/shape"
 	"laneway/internal/wire"
@@ -24,9 +25,9 @@ const (
 // has been read.
 type early struct {
 	// expected has the overlay address that each handshake is for.
-	expected indexTable[netip.Addr]
+	expected index.Table[netip.Addr]
 	// probes has the other indexes that are expected, though no session has them: the prefixes of our probes.
-	probes indexTable[Tunnel]
+	probes index.Table[Tunnel]
 
 	mu   sync.Mutex
 	kept []earlyDatagram
@@ -44,12 +45,12 @@ type earlyDatagram struct {
 
 // Expect says that a handshake with this local index awaits the reply of the host with an overlay address.
 func (p *Plane) Expect(index wire.Index, addr netip.Addr) {
-	_ = p.early.expected.put(index, &addr) // an index that is there stays
+	_ = p.early.expected.Put(index, &addr) // an index that is there stays
 }
 
 // Unexpect undoes Expect. If the handshake has made a tunnel, that must have been added first.
 func (p *Plane) Unexpect(index wire.Index) {
-	p.early.expected.remove(index, p.early.expected.get(index))
+	p.early.expected.Remove(index, p.early.expected.Get(index))
 }
 
 // ProbeIDs masks the part of a probe's index that numbers it. The rest, its prefix, names its tunnel.
@@ -57,21 +58,21 @@ const ProbeIDs = 1<<12 - 1
 
 // ExpectProbes makes the recv_errors that have a prefix events of t, until UnexpectProbes. They then keep their place
 // among its other events. If they waited with strangers' messages, a busy host would take its probes for lost.
-func (t *Tunnel) ExpectProbes(prefix wire.Index) { _ = t.plane.early.probes.put(prefix, t) } // the caller's prefixes differ
+func (t *Tunnel) ExpectProbes(prefix wire.Index) { _ = t.plane.early.probes.Put(prefix, t) } // the caller's prefixes differ
 
 // UnexpectProbes undoes ExpectProbes.
-func (t *Tunnel) UnexpectProbes(prefix wire.Index) { t.plane.early.probes.remove(prefix, t) }
+func (t *Tunnel) UnexpectProbes(prefix wire.Index) { t.plane.early.probes.Remove(prefix, t) }
 
 // keepEarly returns false if no handshake awaits the index, or one has just made its tunnel.
 func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path, stamp mono.Time) bool {
 	e := &p.early
-	addr := e.expected.get(index)
+	addr := e.expected.Get(index)
 	if addr == nil {
 		return false
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if p.sessions.get(index) != nil {
+	if p.sessions.Get(index) != nil {
 		return false
 	}
 	for e.cost += heldCost(b); e.cost > int64(p.TableLimit(maxEarly)); {
@@ -106,7 +107,7 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 	})
 	e.in.unlisted = nil
 	e.in.Commit(now)
-	return p.sessions.put(t.base.local, t.base)
+	return p.sessions.Put(t.base.local, t.base)
 }
 
 // sweep drops what no handshake has awaited since the last one. A busy host may take many seconds to read a reply.
@@ -116,7 +117,7 @@ func (e *early) sweep() {
 	var young []earlyDatagram
 	for _, d := range e.kept {
 		if !d.swept {
-			d.swept = e.expected.get(d.index) == nil
+			d.swept = e.expected.Get(d.index) == nil
 			young = append(young, d)
 		} else {
 			e.cost -= heldCost(d.data)

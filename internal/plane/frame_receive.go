@@ -75,7 +75,7 @@ func (d *datagram) frameHeader() wire.FrameHeader { return wire.FrameHeader(d.ch
 // laneFrameEntry returns the entry that a PayloadFrame names, or nil. It may be on any of the sender's tunnels.
 func (d *datagram) laneFrameEntry() *Relay {
 	t := d.rx.lane.tunnel
-	if r := t.plane.relays.get(d.frameHeader().Entry()); r != nil && r.hop.peer == t.peer {
+	if r := t.plane.relays.Get(d.frameHeader().Entry()); r != nil && r.hop.peer == t.peer {
 		return r
 	}
 	return nil
@@ -235,7 +235,7 @@ func (s *frameSink) Deliver(parts [][]byte) {
 		datagrams, stamp = in.released, now
 		defer clear(datagrams)
 	}
-	switch r := in.plane.relays.get(label.entry()); {
+	switch r := in.plane.relays.Get(label.entry()); {
 	case r == nil:
 		in.plane.drop(DropNoRelay, len(datagrams))
 	case !r.forwards.Load():

@@ -118,7 +118,7 @@ func (w *writer) frameOnLane(r *Relay, remote wire.Index, channel uint8, datagra
 	r.hop.peer.frames.noteLength(longest + wire.FrameHeaderLen)
 	if c != nil {
 		h.Counter |= c.first
-		c.data = slices.Grow(c.data, size+pieces*wire.FrameOverhead)
+		c.Data = slices.Grow(c.Data, size+pieces*wire.FrameOverhead)
 		w.sealFrames(c, h, remote, channel, datagrams, room)
 		w.submitFrames(r, c, now)
 	}
@@ -202,7 +202,7 @@ func (w *writer) sealFrames(c *sendBatch, h wire.Header, entry wire.Index, chann
 		}
 		for i := range pieces {
 			body := rest[:min(size, len(rest))]
-			d := binary.BigEndian.AppendUint64(h.Append(c.extend(len(body)+wire.FrameOverhead)), uint64(wire.NewFrameHeader(entry, channel, uint8(i), uint8(pieces-1))))
+			d := binary.BigEndian.AppendUint64(h.Append(c.Extend(len(body)+wire.FrameOverhead)), uint64(wire.NewFrameHeader(entry, channel, uint8(i), uint8(pieces-1))))
 			w.sealBehind(c, append(d, body...), nil)
 			h.Counter, rest = h.Counter+1, rest[len(body):]
 		}

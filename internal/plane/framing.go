@@ -85,7 +85,7 @@ func (it *item) lastPieces() int {
 func (o *Outbound) sealItem(it *item, s *sender, c *sendBatch, seq uint64) uint64 {
 	h := wire.Header{Type: wire.TypeLaneData, Reserved: s.leg, Index: s.lane.remote, Counter: it.generation<<wire.SequenceBits | seq}
 	start := h.Counter
-	c.tos = s.class | it.outerECN(s)
+	c.TOS = s.class | it.outerECN(s)
 	merged := o.slicedMerge(it)
 	if merged != nil {
 		it.framing = asMerged
@@ -130,7 +130,7 @@ func (o *Outbound) sealItem(it *item, s *sender, c *sendBatch, seq uint64) uint6
 			h.Counter++
 		}
 	}
-	s.lane.txECN.note(c.tos, h.Counter-start)
+	s.lane.txECN.note(c.TOS, h.Counter-start)
 	return seq + h.Counter - start
 }
 
@@ -152,9 +152,9 @@ func (o *Outbound) sealSlices(it *item, s *sender, c *sendBatch, h wire.Header, 
 	h.Subtype = wire.LaneSubtype(wire.PayloadSlice, it.wait)
 	prefix, count := h.Prefix(), uint64(1)
 	for body := range slices.Chunk(b[n:], it.slice) {
-		o.sealBehind(c, prefix.Append(c.extend(len(body)+wire.Overhead), h.Counter+count), body)
+		o.sealBehind(c, prefix.Append(c.Extend(len(body)+wire.Overhead), h.Counter+count), body)
 		count++
 	}
-	c.sealQueued() // before the cutter writes over b
+	c.SealQueued() // before the cutter writes over b
 	return count
 }

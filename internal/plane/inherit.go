@@ -508,7 +508,7 @@ func (t *Tunnel) Lane(number int) *Lane {
 
 func (p *Plane) inheritPath(saved handover.Path, ports int) (Path, bool) {
 	if saved.Relay != 0 {
-		if relay := p.relays.get(wire.Index(saved.Relay)); relay != nil {
+		if relay := p.relays.Get(wire.Index(saved.Relay)); relay != nil {
 			return Path{Relay: &relay.name, Channel: saved.Channel}, true
 		}
 		return Path{}, false

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"weak"
 
 	"laneway/internal/mono"
 	"laneway/internal/place"
@@ -69,7 +68,7 @@ func (t *Tunnel) OpenLane(spec LaneSpec) (*Lane, error) {
 		tunnel: t, number: spec.Number, local: spec.LocalIndex, remote: spec.RemoteIndex,
 		send: spec.Send, recv: spec.Recv,
 	}
-	if err := t.plane.sessions.put(l.local, l); err != nil {
+	if err := t.plane.sessions.Put(l.local, l); err != nil {
 		return nil, err
 	}
 	if t.lanes.Load() == nil {
@@ -114,7 +113,7 @@ func (t *Tunnel) removeClosedLanes() {
 }
 
 func (l *Lane) remove() {
-	l.tunnel.plane.sessions.remove(l.local, l)
+	l.tunnel.plane.sessions.Remove(l.local, l)
 	l.Retire(0)
 	l.closeAccount()
 }
@@ -292,7 +291,8 @@ func (l *Lane) receiverOf(leg uint16) *receiver {
 // once it has opened a datagram.
 func (l *Lane) candidate(leg uint16) *receiver {
 	r := newReceiver(l, legSecret(&l.recv, leg))
-	r.leg, r.key.list = leg, nil // or each forged datagram would leave a key behind
+	r.leg = leg
+	r.key.List(nil) // or each forged datagram would leave a key behind
 	return r
 }
 
@@ -311,9 +311,7 @@ func (l *Lane) adopt(r *receiver, now mono.Time) *receiver {
 	if len(legs) > 0 {
 		hold = time.Duration(legs[len(legs)-1].hold.Load())
 	}
-	if r.key.list = &l.tunnel.plane.keys; r.key.aead.Load() != nil {
-		r.key.list.add(weak.Make(r.key.lazyCipher))
-	}
+	r.key.List(&l.tunnel.plane.keys)
 	r.sequence.Start(0, hold, now)
 	l.rxECN.latest.Store(uint32(wire.ECNIntact))
 	r.used.touch(now)

@@ -82,14 +82,14 @@ func (o *Outbound) sealMerge(m *merge, it *item, c *sendBatch, h wire.Header) ui
 			return counter - h.Counter
 		}
 		n := min(len(o.body)+left, it.slice)
-		d := head.Append(c.extend(n+wire.Overhead), counter)
+		d := head.Append(c.Extend(n+wire.Overhead), counter)
 		body := d[wire.HeaderLen:][:n]
 		opening := body[copy(body, o.body):]
 		copy(opening, m.Read(opening))
 		o.sealBehind(c, d, body)
 		for counter, left = counter+1, left-len(opening); left > 0; counter, left = counter+1, left-n {
 			n = min(left, it.slice)
-			d = slice.Append(c.extend(n+wire.Overhead), counter)
+			d = slice.Append(c.Extend(n+wire.Overhead), counter)
 			o.sealBehind(c, d, m.Read(d[wire.HeaderLen:][:n]))
 		}
 	}

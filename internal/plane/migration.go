@@ -64,7 +64,7 @@ func (pc *pacer) route(c *sendBatch) *[]*sendBatch {
 	current := c.leg.lane.tunnel.serial == h.tunnel
 	// A relay frame belongs to its tunnel, whichever is primary. So it is never too late, but it waits for that tunnel's drain if it can take the new path.
 	follows := h.cut && c.leg.lane.tunnel.serial == h.drained && h.path.Relay == nil
-	ordered := c.isData() && h.tunnel != 0 && (current || follows || wire.Subtype(c.data[1]) != wire.SubtypeRelayFrame)
+	ordered := c.isData() && h.tunnel != 0 && (current || follows || wire.Subtype(c.Data[1]) != wire.SubtypeRelayFrame)
 	former := ordered && (!current || c.path != h.path)
 	switch {
 	case former && h.cut:
@@ -80,7 +80,7 @@ func (pc *pacer) route(c *sendBatch) *[]*sendBatch {
 	return &pc.queue
 }
 
-func (c *sendBatch) isData() bool { return wire.Type(c.data[0]&0x0f) == wire.TypeData }
+func (c *sendBatch) isData() bool { return wire.Type(c.Data[0]&0x0f) == wire.TypeData }
 
 // begin starts a move. What an unfinished one holds has never left, so it can take the newest path.
 func (h *migration) begin(tunnel uint64, to Path, wait time.Duration, forced bool) {
@@ -127,7 +127,7 @@ func (h *migration) keepTests(c *sendBatch, datagrams [][]byte) {
 	h.holding, h.cut, h.tests, h.drained = true, true, nil, c.leg.lane.tunnel.serial
 	for _, d := range datagrams {
 		test := &sendBatch{count: 1, path: c.path, leg: c.leg}
-		test.add(d)
+		test.Add(d)
 		h.tests = append(h.tests, test)
 	}
 }
@@ -297,7 +297,7 @@ func (t *Tunnel) SealFinalClose(now mono.Time) SealedClose {
 // sealClose is called under ownSender.mu.
 func (t *Tunnel) sealClose(counter uint64) SealedClose {
 	header := wire.Header{Type: wire.TypeClose, Index: t.base.remote, Counter: counter}.Append(nil)
-	return SealedClose(t.nebula.tx.key.Seal(slices.Clone(header), t.plane.own.out.nonce.of(&t.nebula.tx.key, counter), nil, header))
+	return SealedClose(t.nebula.tx.key.Seal(slices.Clone(header), t.plane.own.out.nonce.Of(&t.nebula.tx.key, counter), nil, header))
 }
 
 // Index returns the one that the peer chose for the tunnel.

@@ -112,7 +112,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		return false
 	case h.Type == wire.TypeRecvError:
 		if from.Relay == nil {
-			p.notify(Event{Kind: EventRecvError, Tunnel: p.early.probes.get(h.Index &^ ProbeIDs), Header: h, Body: bytes.Clone(wire.ParseDirectionsQuery(b)), From: *from})
+			p.notify(Event{Kind: EventRecvError, Tunnel: p.early.probes.Get(h.Index &^ ProbeIDs), Header: h, Body: bytes.Clone(wire.ParseDirectionsQuery(b)), From: *from})
 		}
 		return false
 	case len(b) < h.ClearLen()+wire.TagLen:
@@ -149,7 +149,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		plain = in.decryptBuffer.place(h, b)[:len(b)-clearLen-wire.TagLen]
 		d.body = plain
 	}
-	if !fresh && carriesData(h) && d.rx.key.batcher(len(in.decryptBuffer.data)) != nil {
+	if !fresh && carriesData(h) && d.rx.key.Batcher(len(in.decryptBuffer.data)) != nil {
 		if len(in.ops) > 0 && in.opened[len(in.opened)-1].rx != d.rx {
 			in.openBatch()
 		}
@@ -158,7 +158,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		return true
 	}
 	in.openBatch()
-	if _, err := d.rx.key.Open(plain[:0], in.nonce.of(&d.rx.key, h.Counter), b[clearLen:], b[:clearLen]); err != nil {
+	if _, err := d.rx.key.Open(plain[:0], in.nonce.Of(&d.rx.key, h.Counter), b[clearLen:], b[:clearLen]); err != nil {
 		p.drop(DropBadTag, 1)
 		return false
 	}
@@ -178,7 +178,7 @@ func (in *Inbound) openBatch() {
 		return
 	}
 	first := len(in.opened) - len(in.ops)
-	gcm.BatcherOf(in.opened[first].rx.key.get()).OpenAll(in.ops)
+	in.opened[first].rx.key.OpenAll(in.ops)
 	for i, op := range slices.Backward(in.ops) {
 		if !op.Authentic() {
 			in.plane.drop(DropBadTag, 1)
@@ -208,14 +208,14 @@ func mayBeLong(h wire.Header) bool {
 // find sets the receiver that d claims, if there is one, and reports whether it is a new leg's.
 func (in *Inbound) find(d *datagram) (fresh bool) {
 	if d.Type == wire.TypeData && d.Subtype == wire.SubtypeRelayFrame {
-		if d.relay = in.plane.relays.get(d.Index); d.relay != nil && d.from.Relay == nil {
+		if d.relay = in.plane.relays.Get(d.Index); d.relay != nil && d.from.Relay == nil {
 			d.rx = d.relay.hop.nebula.rx
 		}
 		return false
 	}
 	l := in.unlisted
 	if l == nil {
-		l = in.plane.sessions.get(d.Index)
+		l = in.plane.sessions.Get(d.Index)
 	}
 	switch {
 	case l == nil:

@@ -77,7 +77,7 @@ func (t *Tunnel) message(s *sender, path *Path, h wire.Header, body []byte, now 
 	if h.Type == wire.TypeTest && h.Subtype == wire.SubtypeTestRequest { // every request is sealed here or by Drain
 		body = body[:min(len(body), int(wire.MaxLabel))]
 	}
-	c.tos = s.class
+	c.TOS = s.class
 	w.seal(s, c, h, body)
 	left := w.io.Now()
 	w.submit(s, c, now)

@@ -54,11 +54,11 @@ func (pc *pacer) isDraining() bool {
 	return pc.migration.draining
 }
 
-func (c *sendBatch) cost() float64 { return shape.Cost(c.count, len(c.data)) }
+func (c *sendBatch) cost() float64 { return shape.Cost(c.count, len(c.Data)) }
 
 // pace sends c, or a copy of it later.
 func (w *writer) pace(c *sendBatch, now mono.Time) {
-	if len(c.data) == 0 { // skipped counters
+	if len(c.Data) == 0 { // skipped counters
 		return
 	}
 	pc := c.pacer
@@ -68,7 +68,7 @@ func (w *writer) pace(c *sendBatch, now mono.Time) {
 	queue := pc.route(c)
 	switch {
 	case c.drains:
-		w.inner = c.datagrams(w.inner[:0])
+		w.inner = c.Datagrams(w.inner[:0])
 		pc.migration.keepTests(c, w.inner)
 	case queue == nil:
 		w.plane.drop(DropLate, c.count)
@@ -77,7 +77,7 @@ func (w *writer) pace(c *sendBatch, now mono.Time) {
 		w.sendPaced(pc, c, now)
 		return
 	default:
-		w.inner = c.datagrams(w.inner[:0])
+		w.inner = c.Datagrams(w.inner[:0])
 		for _, d := range w.inner {
 			if !pc.keep(queue, d, c, w.plane) {
 				w.plane.drop(DropPacing, 1)
@@ -113,7 +113,7 @@ func (all *pacers) recycle(b *sendBatch) {
 
 // sendPaced sends a batch whose wait is over.
 func (w *writer) sendPaced(pc *pacer, c *sendBatch, now mono.Time) {
-	if len(c.data) > c.count*(wire.Overhead+int(wire.MaxLabel)) { // more than test messages
+	if len(c.Data) > c.count*(wire.Overhead+int(wire.MaxLabel)) { // more than test messages
 		pc.migration.sent = max(pc.migration.sent, now)
 	}
 	pc.long.note(c, now)
@@ -128,7 +128,7 @@ func (pc *pacer) keep(queue *[]*sendBatch, datagram []byte, of *sendBatch, p *Pl
 		b = (*queue)[n-1]
 	}
 	if b == nil || b.path != of.path ||
-		b.cost()+float64(len(datagram)) > pc.bucket.Burst() || len(b.data)+len(datagram) > wire.MaxGSOBytes {
+		b.cost()+float64(len(datagram)) > pc.bucket.Burst() || len(b.Data)+len(datagram) > wire.MaxGSOBytes {
 		room := pc.bucket.MostRoom() // a move can hold half a second
 		if queue == &pc.queue {
 			room = pc.bucket.Room()
@@ -141,7 +141,7 @@ func (pc *pacer) keep(queue *[]*sendBatch, datagram []byte, of *sendBatch, p *Pl
 		*queue = append(*queue, b)
 		all.bursts.Add(1)
 	}
-	b.add(datagram)
+	b.Add(datagram)
 	b.count++
 	return true
 }
@@ -202,7 +202,7 @@ func (t *Tunnel) SendRawBehind(path Path, datagram []byte, now mono.Time) {
 	p.own.mu.Lock()
 	defer p.own.mu.Unlock()
 	if c := p.own.out.begin(t.nebula.tx, 1, &path); c != nil {
-		c.add(datagram)
+		c.Add(datagram)
 		p.own.out.submit(t.nebula.tx, c, now)
 	}
 }

@@ -38,24 +38,21 @@ import (
 	"laneway/internal/config"
 	"laneway/internal/firewall"
 	"laneway/internal/flowcount"
+	"laneway/internal/index"
 	"laneway/internal/mono"
 	"laneway/internal/order"
 	"laneway/internal/packet"
 	"laneway/internal/replies"
 	"laneway/internal/route"
+	"laneway/internal/seal"
 	"laneway/internal/underlay"
 )
 
 // Path is a way to reach a peer.
 type Path = underlay.Path
 
-// GSOBatch is datagrams laid end to end, all Segment long but for a shorter last.
-type GSOBatch struct {
-	Data    []byte
-	Segment int
-	// TOS is the outer IP header's byte of DSCP and ECN.
-	TOS uint8
-}
+// GSOBatch is datagrams laid end to end.
+type GSOBatch = seal.GSOBatch
 
 // IO is one thread's way out. It is never used by two threads at once.
 type IO interface {
@@ -118,11 +115,11 @@ type Plane struct {
 	newHandler func() QueryHandler // nil but on a lighthouse
 	notices    replies.Waiting[*Tunnel]
 
-	sessions indexTable[Lane]
-	relays   indexTable[Relay]
+	sessions index.Table[Lane]
+	relays   index.Table[Relay]
 	peers    directory
 	epochs   epochs
-	keys     expandedKeys
+	keys     seal.Keys
 	added    uint64 // counts tunnels
 	spread   uint32 // counts lane indexes, to share them over the receivers
 
@@ -181,11 +178,11 @@ func (p *Plane) Sweep(now mono.Time) {
 	p.guard.Sweep(now)
 	p.frameGuard.Sweep(now)
 	p.early.sweep()
-	p.keys.sweep()
+	p.keys.Sweep()
 	for _, q := range append(p.allChannels(), p.allIngresses()...) {
 		q.sweep(now)
 	}
-	p.sessions.each(func(l *Lane) {
+	p.sessions.Each(func(l *Lane) {
 		if l.sweep(now); l.number == 0 {
 			l.tunnel.peer.tails.sweep(now)
 			l.tunnel.peer.streams.from.Sweep(now)
@@ -198,3 +195,6 @@ func (p *Plane) allIngresses() []*Ingress {
 	defer p.mu.Unlock()
 	return p.ingresses
 }
+
+// ReleaseKeys is seal.Keys.Release.
+func (p *Plane) ReleaseKeys() { p.keys.Release() }

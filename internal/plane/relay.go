@@ -46,7 +46,7 @@ func (p *Plane) AddRelay(hop *Tunnel, target netip.Addr, local wire.Index) (*Rel
 	r := &Relay{hop: hop, target: target}
 	r.name = underlay.Relay{Index: local, Entry: r}
 	hop.peer.ways.join(r)
-	if err := p.relays.put(local, r); err != nil {
+	if err := p.relays.Put(local, r); err != nil {
 		hop.peer.ways.leave(r)
 		return nil, err
 	}
@@ -56,7 +56,7 @@ func (p *Plane) AddRelay(hop *Tunnel, target netip.Addr, local wire.Index) (*Rel
 
 // RemoveRelay ends an entry. Paths that name it carry nothing more.
 func (p *Plane) RemoveRelay(r *Relay) {
-	p.relays.remove(r.name.Index, r)
+	p.relays.Remove(r.name.Index, r)
 	r.SetRemote(0)
 	r.ForwardTo(nil)
 	r.discardHeld()
@@ -67,7 +67,7 @@ func (p *Plane) RemoveRelay(r *Relay) {
 }
 
 // RelayIndexFree reports whether a relay entry may take i.
-func (p *Plane) RelayIndexFree(i wire.Index) bool { return p.relays.free(i) }
+func (p *Plane) RelayIndexFree(i wire.Index) bool { return p.relays.Free(i) }
 
 // Path returns the path that goes through r.
 func (r *Relay) Path() Path { return Path{Relay: &r.name} }
@@ -214,7 +214,7 @@ func (w *writer) frameAsNebula(r *Relay, remote wire.Index, path *Path, datagram
 	h := wire.Header{Type: wire.TypeData, Subtype: wire.SubtypeRelayFrame, Reserved: hop.flags(path), Index: remote}
 	for i, d := range datagrams {
 		h.Counter = c.first + uint64(i)
-		w.sealBehind(c, append(h.Append(c.extend(len(d)+wire.Overhead)), d...), nil)
+		w.sealBehind(c, append(h.Append(c.Extend(len(d)+wire.Overhead)), d...), nil)
 		hop.peer.frames.noteLength(len(d))
 	}
 	hop.last.framed.touch(now)

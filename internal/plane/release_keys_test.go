@@ -5,12 +5,13 @@ import (
 	"testing"
 
 	"laneway/internal/config"
+	"laneway/internal/seal"
 )
 
 func TestReleasedKeyIsExpandedAgain(t *testing.T) {
 	p, expanded := new(Plane), 0
-	k := newKey(config.CipherChaChaPoly, func() secret { expanded++; return secret{1} }, false, &p.keys)
-	seal := func() []byte { return k.Seal(nil, new(nonce).of(&k, 1), nil, nil) }
+	k := seal.NewKey(config.CipherChaChaPoly, func() secret { expanded++; return secret{1} }, false, &p.keys)
+	seal := func() []byte { return k.Seal(nil, new(seal.Nonce).Of(&k, 1), nil, nil) }
 	want := seal()
 	for range 2 {
 		if p.ReleaseKeys(); !bytes.Equal(seal(), want) {

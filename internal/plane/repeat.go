@@ -7,6 +7,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/order"
 	"laneway/internal/packet"
+	"laneway/internal/seal"
 	"laneway/internal/wire"
 )
 
@@ -27,7 +28,7 @@ func (l *Lane) sendRepeat(k *tail, mtu int, path Path, now mono.Time) {
 	if l.txLast != nil && s.leg < l.txLast.leg {
 		l.txEnded += uint64(c.count)
 	}
-	c.tos = s.class | k.ecn
+	c.TOS = s.class | k.ecn
 	h := wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.PayloadRepeat, 0), Reserved: s.leg, Index: l.remote, Counter: c.first}
 	r := wire.Repeat{Counter: original.Counter, Subtype: original.Subtype, Length: uint16(len(segment))}
 	for r.Part = range slices.Chunk(segment, size) {
@@ -39,10 +40,10 @@ func (l *Lane) sendRepeat(k *tail, mtu int, path Path, now mono.Time) {
 }
 
 // unseal returns the header of k's last datagram, and the packet that they carry.
-func (k *tail) unseal(n *nonce) (last wire.Header, segment []byte) {
+func (k *tail) unseal(n *seal.Nonce) (last wire.Header, segment []byte) {
 	for b := range slices.Chunk(k.datagram, cmp.Or(k.stride, len(k.datagram))) {
 		last = must(wire.ParseHeader(b))
-		segment = must(k.leg.key.Open(segment, n.of(&k.leg.key, last.Counter), b[wire.HeaderLen:], b[:wire.HeaderLen]))
+		segment = must(k.leg.key.Open(segment, n.Of(&k.leg.key, last.Counter), b[wire.HeaderLen:], b[:wire.HeaderLen]))
 	}
 	if k.stride != 0 {
 		segment = segment[wire.HeadLen:]

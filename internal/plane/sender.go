@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"laneway/internal/gcm"
 	"laneway/internal/mono"
+	"laneway/internal/seal"
 	"laneway/internal/turn"
 	"laneway/internal/wire"
 )
@@ -17,7 +17,7 @@ import (
 // thread has to wait for another's cipher.
 type sender struct {
 	lane  *Lane
-	key   key
+	key   seal.Key
 	limit uint64
 	// leg and path are a leg's. Other senders are given a path with each batch.
 	leg  uint16
@@ -91,7 +91,7 @@ type writer struct {
 
 	plane *Plane
 	io    IO
-	nonce nonce
+	nonce seal.Nonce
 	now   mono.Time // of the call that is sending
 	spare []*sendBatch
 	inner [][]byte // scratch, for the datagrams of a relayed or paced batch
@@ -123,11 +123,11 @@ func (w *writer) begin(s *sender, n int, path *Path) *sendBatch {
 
 // submit sends c if its turn has come, and otherwise leaves it for the thread before.
 func (w *writer) submit(s *sender, c *sendBatch, now mono.Time) {
-	c.sealQueued()
-	s.bytes.Add(uint64(len(c.data)))
+	c.SealQueued()
+	s.bytes.Add(uint64(len(c.Data)))
 	s.lane.tunnel.last.spoke.touch(now)
 	w.now = now
-	if len(c.data) > batchBytes { // another thread sends a shorter one from a cold cache in less time than the wait takes
+	if len(c.Data) > batchBytes { // another thread sends a shorter one from a cold cache in less time than the wait takes
 		w.spinUntil(func() bool { return s.line.Due(c.first) })
 	}
 	s.line.Add(c.first, uint64(c.count), c, w)
@@ -173,7 +173,7 @@ func (w *writer) write(c *sendBatch, now mono.Time) {
 // emit sends c now, by its relay if it has one.
 func (w *writer) emit(c *sendBatch, now mono.Time) {
 	if c.path.Relay != nil {
-		w.inner = c.datagrams(w.inner[:0])
+		w.inner = c.Datagrams(w.inner[:0])
 		inner := w.inner
 		w.frame(relayOf(&c.path), c.path.Channel, inner, now)
 		clear(inner)
@@ -183,7 +183,7 @@ func (w *writer) emit(c *sendBatch, now mono.Time) {
 		w.plane.drop(DropForbidden, c.count)
 		return
 	}
-	w.transmit(&c.path, c.finish(), now)
+	w.transmit(&c.path, c.Finish(), now)
 }
 
 func (w *writer) transmit(path *Path, gsos []GSOBatch, now mono.Time) {
@@ -209,38 +209,33 @@ func (w *writer) recycle(c *sendBatch) {
 
 // seal adds one datagram to c. The caller may then use body for another.
 func (w *writer) seal(s *sender, c *sendBatch, h wire.Header, body []byte) {
-	b := h.Append(c.extend(len(body) + wire.Overhead))
+	b := h.Append(c.Extend(len(body) + wire.Overhead))
 	if carriesData(h) && c.batches(len(body)) {
 		w.sealBehind(c, b, append(b[wire.HeaderLen:], body...))
 		return
 	}
-	s.key.Seal(b[wire.HeaderLen:], w.nonce.of(&s.key, h.Counter), body, b)
+	s.key.Seal(b[wire.HeaderLen:], w.nonce.Of(&s.key, h.Counter), body, b)
 }
 
 // sealBehind finishes the datagram of c that so far has only its clear part. Its body must stay untouched until c is submitted.
 func (w *writer) sealBehind(c *sendBatch, datagram, body []byte) {
 	if !c.batches(len(datagram) + len(body)) {
 		k := &c.leg.key
-		k.Seal(datagram[len(datagram):], w.nonce.of(k, binary.BigEndian.Uint64(datagram[8:])), body, datagram)
-	} else if c.ops = append(c.ops, gcm.SealOp(datagram, body)); len(c.ops) == wire.MaxGSOSegments {
-		c.sealQueued()
+		k.Seal(datagram[len(datagram):], w.nonce.Of(k, binary.BigEndian.Uint64(datagram[8:])), body, datagram)
+	} else {
+		c.Queue(datagram, body)
 	}
 }
 
 // batches reports whether c's datagrams are queued for the cipher, now that it has one of this size.
-func (c *sendBatch) batches(size int) bool {
-	if c.batcher == nil {
-		c.batcher = c.leg.key.batcher(size * c.count)
-	}
-	return c.batcher != nil
-}
+func (c *sendBatch) batches(size int) bool { return c.Queues(&c.leg.key, size*c.count) }
 
 // noteSent counts a batch of data.
 func (l *Lane) noteSent(c *sendBatch, now mono.Time) { l.tunnel.countSent(&l.traffic, c, now) }
 
 func (t *Tunnel) countSent(in *traffic, c *sendBatch, now mono.Time) {
 	in.txPackets.Add(uint64(c.count))
-	in.txBytes.Add(uint64(len(c.data)))
+	in.txBytes.Add(uint64(len(c.Data)))
 	t.last.dataSpoke.follow(&t.last.dataHeard, now)
 	t.noteActive(now)
 }

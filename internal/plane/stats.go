@@ -133,14 +133,14 @@ func (p *Plane) Stats() Stats {
 		s.Drops[i] = p.drops[i].Load()
 	}
 	p.retired.addTo(&s.Traffic)
-	p.sessions.each(func(l *Lane) {
+	p.sessions.Each(func(l *Lane) {
 		s.Indexes++
 		l.traffic.addTo(&s.Traffic)
 		if l.number == 0 {
 			l.tunnel.former.traffic.addTo(&s.Traffic)
 		}
 	})
-	p.relays.each(func(*Relay) { s.RelayIndexes++ })
+	p.relays.Each(func(*Relay) { s.RelayIndexes++ })
 	s.Peers, s.WaitingPackets = p.peers.size()
 	for _, q := range append(p.allChannels(), p.allIngresses()...) {
 		s.OutboundFlows += q.size()

@@ -175,11 +175,11 @@ func (w *writer) sendStreams(now mono.Time) {
 func (w *writer) sealChunks(b *repair.Batch, c *sendBatch) {
 	const clearLen = wire.HeaderLen + wire.ChunkHeaderLen
 	s, seq := c.leg, c.first
-	c.data = slices.Grow(c.data, b.SealedLen())
+	c.Data = slices.Grow(c.Data, b.SealedLen())
 	for _, burst := range b.Bursts {
 		h := wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.PayloadChunk, burst.Stream.Wait), Reserved: s.leg, Index: s.lane.remote}.Prefix()
-		c.tos = s.class | s.outerECN(burst.ECN)
-		s.lane.txECN.note(c.tos, uint64(burst.Datagrams()))
+		c.TOS = s.class | s.outerECN(burst.ECN)
+		s.lane.txECN.note(c.TOS, uint64(burst.Datagrams()))
 		generation, flags := burst.Stream.ID<<wire.SequenceBits, burst.Hint
 		if burst.Stream.Tunnel != s.lane.tunnel.serial {
 			flags |= wire.ChunkCarried
@@ -187,7 +187,7 @@ func (w *writer) sealChunks(b *repair.Batch, c *sendBatch) {
 		for done := 0; done < burst.Size; seq++ {
 			n := min(burst.Stride, burst.Size-done)
 			chunk := flags | wire.NewChunkHeader(burst.Offset+uint64(done), burst.ECN, burst.Asks && done+n == burst.Size)
-			d := binary.BigEndian.AppendUint64(h.Append(c.extend(clearLen+n+wire.TagLen), generation|seq), uint64(chunk))
+			d := binary.BigEndian.AppendUint64(h.Append(c.Extend(clearLen+n+wire.TagLen), generation|seq), uint64(chunk))
 			w.sealBehind(c, d, b.Next(d[clearLen:clearLen+n]))
 			done += n
 		}

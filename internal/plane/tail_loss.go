@@ -139,14 +139,14 @@ func (f *flow) planTail(it *item, now mono.Time) {
 
 // noteTail follows the sealing of an item into c, with the sequence numbers before next.
 func (c *sendBatch) noteTail(it *item, next uint64) {
-	n := tailNote{flow: it.Info.Flow, ecn: c.tos & packet.CE, plan: it.tail}
+	n := tailNote{flow: it.Info.Flow, ecn: c.TOS & packet.CE, plan: it.tail}
 	switch pieces := it.lastPieces(); {
 	case it.tail == tailDropped:
 	case pieces > 0:
-		n.seq, n.start, n.end = next-1, len(c.data)-wire.HeadLen-it.LastSegmentLen()-pieces*wire.Overhead, len(c.data)
+		n.seq, n.start, n.end = next-1, len(c.Data)-wire.HeadLen-it.LastSegmentLen()-pieces*wire.Overhead, len(c.Data)
 		n.stride = it.slice + wire.Overhead
 	default:
-		n.seq, n.start, n.end = next-1, len(c.data)-it.LastSegmentLen()-wire.Overhead, len(c.data)
+		n.seq, n.start, n.end = next-1, len(c.Data)-it.LastSegmentLen()-wire.Overhead, len(c.Data)
 	}
 	if last := len(c.tails) - 1; last >= 0 && c.tails[last].flow == n.flow {
 		c.tails = c.tails[:last]
@@ -179,10 +179,10 @@ func (w *writer) writeTailed(c *sendBatch, now mono.Time) {
 // passes through Nebula's window in a few milliseconds, long before a test could show their loss.
 // Copies wait in no queue of ours, so those that would take the room of other flows are skipped.
 func (ts *tails) outrun(c *sendBatch, now mono.Time) []*tail {
-	if len(c.data) == 0 || !c.isData() {
+	if len(c.Data) == 0 || !c.isData() {
 		return nil
 	}
-	ts.copyDebt = max(0, ts.copyDebt-len(c.data)/dataPerCopy)
+	ts.copyDebt = max(0, ts.copyDebt-len(c.Data)/dataPerCopy)
 	return ts.choose(now, func(k *tail) bool {
 		if k.leg != c.leg || !k.urgent() || k.seq >= c.first {
 			return false
@@ -214,7 +214,7 @@ func (ts *tails) keep(n *tailNote, c *sendBatch, now mono.Time) {
 		return
 	}
 	ts.kept = append(ts.kept, tail{
-		flow: n.flow, leg: c.leg, seq: n.seq, sent: now, datagram: append(room, c.data[n.start:n.end]...), stride: n.stride, ecn: n.ecn,
+		flow: n.flow, leg: c.leg, seq: n.seq, sent: now, datagram: append(room, c.Data[n.start:n.end]...), stride: n.stride, ecn: n.ecn,
 		unanswered: n.plan == tailAwaited || n.plan == tailRetry, retry: n.plan == tailRetry,
 	})
 }
@@ -389,8 +389,8 @@ func (w *writer) repeat(path Path, due []*tail, now mono.Time) {
 		c.pacer = &t.peer.pacer
 	}
 	for _, k := range due {
-		c.tos = k.ecn
-		c.add(k.datagram)
+		c.TOS = k.ecn
+		c.Add(k.datagram)
 		k.copied = now
 	}
 	w.write(c, now)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"laneway/internal/firewall"
+	"laneway/internal/index"
 	"laneway/internal/mono"
 	"laneway/internal/place"
 	"laneway/internal/wire"
@@ -141,7 +142,7 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 		return nil, errors.New("tunnel has no overlay address")
 	}
 	if !p.IndexFree(spec.LocalIndex) {
-		return nil, ErrIndexInUse
+		return nil, index.ErrInUse
 	}
 	p.added++
 	t := &Tunnel{
@@ -203,7 +204,7 @@ func (p *Plane) RemoveTunnel(t *Tunnel) {
 	for len(t.relays) > 0 {
 		p.RemoveRelay(t.relays[0])
 	}
-	p.sessions.remove(t.base.local, t.base)
+	p.sessions.Remove(t.base.local, t.base)
 	if t.Primary() { // so no other has taken its place
 		p.cfg.Firewall.Depart(t.filter)
 	}

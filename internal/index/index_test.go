@@ -1,4 +1,4 @@
-package plane
+package index
 
 import (
 	"sync"
@@ -11,23 +11,23 @@ import (
 func TestIndexTableFindsASessionWhileOthersComeAndGo(t *testing.T) {
 	const sessions, receivers = 5000, 16
 	var (
-		table   indexTable[int]
+		table   Table[int]
 		values  [sessions + 1]int
 		done    atomic.Bool
 		readers sync.WaitGroup
 	)
-	count := func() (n int) { table.each(func(*int) { n++ }); return n }
-	_ = table.put(1, &values[0])
+	count := func() (n int) { table.Each(func(*int) { n++ }); return n }
+	_ = table.Put(1, &values[0])
 	readers.Go(func() {
 		for !done.Load() {
-			if table.get(1) != &values[0] {
+			if table.Get(1) != &values[0] {
 				t.Error("a reader missed the session that stays")
 				return
 			}
 		}
 	})
 	for i := wire.Index(1); i <= sessions; i++ {
-		if table.put(i*receivers, &values[i]) != nil || table.put(i*receivers, new(int)) == nil {
+		if table.Put(i*receivers, &values[i]) != nil || table.Put(i*receivers, new(int)) == nil {
 			t.Errorf("index %d was refused, or taken twice", i*receivers)
 		}
 	}
@@ -35,10 +35,10 @@ func TestIndexTableFindsASessionWhileOthersComeAndGo(t *testing.T) {
 		t.Errorf("the full table has %d sessions in %d buckets", n, buckets)
 	}
 	for i := wire.Index(1); i <= sessions; i++ {
-		if table.remove(i*receivers, new(int)); table.get(i*receivers) != &values[i] {
+		if table.Remove(i*receivers, new(int)); table.Get(i*receivers) != &values[i] {
 			t.Errorf("index %d was lost", i*receivers)
 		}
-		table.remove(i*receivers, &values[i])
+		table.Remove(i*receivers, &values[i])
 	}
 	done.Store(true)
 	readers.Wait()

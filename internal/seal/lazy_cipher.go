@@ -1,4 +1,4 @@
-package plane
+package seal
 
 import (
 	"crypto/cipher"
@@ -18,7 +18,7 @@ const firstIdleSweeps, laterIdleSweeps = 1, 8
 type lazyCipher struct {
 	expand func() cipher.AEAD
 	// list is nil for a cipher that is soon thrown away.
-	list *expandedKeys
+	list *Keys
 	aead atomic.Pointer[cipher.AEAD]
 	// idle counts the Sweeps since the last use.
 	idle atomic.Int32
@@ -49,21 +49,21 @@ func (c *lazyCipher) Open(dst, nonce, sealed, header []byte) ([]byte, error) {
 	return c.get().Open(dst, nonce, sealed, header)
 }
 
-// expandedKeys lists the ciphers that have something to let go, so that an idle host's Sweep visits none.
+// Keys lists the ciphers that have something to let go, so that an idle host's Sweep visits none.
 // A cipher leads to its whole tunnel, which the list must not keep once that has ended.
-type expandedKeys struct {
+type Keys struct {
 	mu      sync.Mutex
 	ciphers []weak.Pointer[lazyCipher]
 }
 
-func (e *expandedKeys) add(ciphers ...weak.Pointer[lazyCipher]) {
+func (e *Keys) add(ciphers ...weak.Pointer[lazyCipher]) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.ciphers = append(e.ciphers, ciphers...)
 }
 
-// sweep works without the lock, which a thread of the data path may want.
-func (e *expandedKeys) sweep() {
+// Sweep lets go of the keys that have been idle. It works without the lock, which a thread of the data path may want.
+func (e *Keys) Sweep() {
 	e.add(slices.DeleteFunc(e.take(), func(listed weak.Pointer[lazyCipher]) bool {
 		c := listed.Value()
 		if c == nil {
@@ -78,17 +78,17 @@ func (e *expandedKeys) sweep() {
 	})...)
 }
 
-// ReleaseKeys lets go of every expanded key, ahead of a collection. Those in use lie scattered among many that have
+// Release lets go of every expanded key, ahead of a collection. Those in use lie scattered among many that have
 // gone, and would keep their pages resident. They are expanded again side by side. It may be called from any goroutine.
-func (p *Plane) ReleaseKeys() {
-	for _, listed := range p.keys.take() {
+func (e *Keys) Release() {
+	for _, listed := range e.take() {
 		if c := listed.Value(); c != nil {
 			c.aead.Store(nil)
 		}
 	}
 }
 
-func (e *expandedKeys) take() []weak.Pointer[lazyCipher] {
+func (e *Keys) take() []weak.Pointer[lazyCipher] {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	all := e.ciphers

@@ -1,4 +1,4 @@
-package plane
+package seal
 
 import (
 	"bytes"
@@ -10,13 +10,13 @@ import (
 )
 
 func TestKeyIsExpandedOnlyWhileItIsUsed(t *testing.T) {
-	var list expandedKeys
+	var list Keys
 	expansions := 0
-	k := newKey(config.CipherAES, func() secret { expansions++; return secret{1} }, false, &list)
-	seal := func() []byte { return k.Seal(nil, new(nonce)[:], []byte("text"), nil) }
+	k := NewKey(config.CipherAES, func() Secret { expansions++; return Secret{1} }, false, &list)
+	seal := func() []byte { return k.Seal(nil, new(Nonce)[:], []byte("text"), nil) }
 	first := seal()
 	for range 3 * laterIdleSweeps {
-		list.sweep()
+		list.Sweep()
 		seal()
 	}
 	if expansions != 1 {
@@ -24,7 +24,7 @@ func TestKeyIsExpandedOnlyWhileItIsUsed(t *testing.T) {
 	}
 	for _, sweeps := range []int{firstIdleSweeps, laterIdleSweeps} {
 		for range 1 + sweeps {
-			list.sweep()
+			list.Sweep()
 		}
 		if k.aead.Load() != nil || len(list.ciphers) != 0 {
 			t.Errorf("the key is still held after %d idle sweeps", sweeps)
@@ -36,14 +36,14 @@ func TestKeyIsExpandedOnlyWhileItIsUsed(t *testing.T) {
 }
 
 func TestAnExpandedKeyDoesNotKeepItsTunnel(t *testing.T) {
-	var list expandedKeys
-	tunnel := new(Tunnel)
+	var list Keys
+	tunnel := new(Secret)
 	ended := weak.Make(tunnel)
-	newKey(config.CipherAES, func() secret { return tunnel.nebula.send }, false, &list).Seal(nil, new(nonce)[:], nil, nil)
+	NewKey(config.CipherAES, func() Secret { return *tunnel }, false, &list).Seal(nil, new(Nonce)[:], nil, nil)
 	if runtime.GC(); ended.Value() != nil {
 		t.Error("the tunnel is still in memory, with its keys")
 	}
-	if list.sweep(); len(list.ciphers) != 0 {
+	if list.Sweep(); len(list.ciphers) != 0 {
 		t.Error("its key is still listed")
 	}
 }
