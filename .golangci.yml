@@ -41,114 +41,63 @@ linters:
           deny:
             - pkg: github.com/slackhq/nebula
               desc: Laneway shares only the certificate format with Nebula
-        # The layers of docs/architecture.md. Each may import itself and those before it.
-        codecs:
+        # The layers of docs/architecture.md, from the top. Each rule names one layer, in its pattern and its list, and
+        # keeps it from all packages beneath. A package that is named nowhere is in the first layer, "Codecs and tables".
+        proof:
           list-mode: lax
-          files: ["!$test", "**/internal/{mono,gcm,bound,units,wire,packet,offload,order,place,stripe,shape,turn,firewall,route,handshake,config,pki,handover,replies,flowcount,underlay,timer,window,repair}/**"]
-          allow:
-            - laneway/internal/mono
-            - laneway/internal/gcm
-            - laneway/internal/bound
-            - laneway/internal/claim
-            - laneway/internal/units
-            - laneway/internal/wire
-            - laneway/internal/packet
-            - laneway/internal/offload
-            - laneway/internal/order
-            - laneway/internal/place
-            - laneway/internal/stripe
-            - laneway/internal/shape
-            - laneway/internal/turn
-            - laneway/internal/firewall
-            - laneway/internal/route
-            - laneway/internal/handshake
-            - laneway/internal/config
-            - laneway/internal/pki
-            - laneway/internal/handover
-            - laneway/internal/replies
-            - laneway/internal/flowcount
-            - laneway/internal/underlay
-            - laneway/internal/timer
-            - laneway/internal/window
-            - laneway/internal/repair
+          files: ["!$test", "**/internal/**", &proof "!**/internal/{sim,lab,nstest,knownbug}/**"]
           deny:
-            - {pkg: laneway/, desc: that package is in a later layer}
-            - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
-        data-path:
+            - {pkg: laneway/internal/sim, desc: &later that package is in a later layer}
+            - {pkg: laneway/internal/lab, desc: *later}
+            - {pkg: laneway/internal/nstest, desc: *later}
+            - {pkg: laneway/internal/knownbug, desc: *later}
+        wiring:
           list-mode: lax
-          files: ["!$test", "**/internal/plane/**"]
-          allow:
-            - laneway/internal/mono
-            - laneway/internal/gcm
-            - laneway/internal/bound
-            - laneway/internal/claim
-            - laneway/internal/units
-            - laneway/internal/wire
-            - laneway/internal/packet
-            - laneway/internal/offload
-            - laneway/internal/order
-            - laneway/internal/place
-            - laneway/internal/stripe
-            - laneway/internal/shape
-            - laneway/internal/turn
-            - laneway/internal/firewall
-            - laneway/internal/route
-            - laneway/internal/handshake
-            - laneway/internal/config
-            - laneway/internal/pki
-            - laneway/internal/handover
-            - laneway/internal/replies
-            - laneway/internal/flowcount
-            - laneway/internal/underlay
-            - laneway/internal/timer
-            - laneway/internal/window
-            - laneway/internal/repair
-            - laneway/internal/plane
+          files: ["!$test", "**/internal/**", *proof, &wiring "!**/internal/{daemon,api,nebulaapi,metrics,doctor,hostload,logging,cli}/**"]
           deny:
-            - {pkg: laneway/, desc: that package is in a later layer}
+            - {pkg: laneway/internal/daemon, desc: *later}
+            - {pkg: laneway/internal/api, desc: *later}
+            - {pkg: laneway/internal/nebulaapi, desc: *later}
+            - {pkg: laneway/internal/metrics, desc: *later}
+            - {pkg: laneway/internal/doctor, desc: *later}
+            - {pkg: laneway/internal/hostload, desc: *later}
+            - {pkg: laneway/internal/logging, desc: *later}
+            - {pkg: laneway/internal/cli, desc: *later}
+        beneath-fleet:
+          list-mode: lax
+          files: ["!$test", "**/internal/**", *proof, *wiring, &fleet "!**/internal/fleet/**"]
+          deny:
+            - {pkg: laneway/internal/fleet, desc: *later}
+        linux:
+          list-mode: lax
+          files: ["!$test", "**/internal/**", *proof, *wiring, *fleet, &linux "!**/internal/{tun,udp,nic,nldump,pump,upgrade,dns,statedir}/**"]
+          deny:
+            - {pkg: laneway/internal/tun, desc: *later}
+            - {pkg: laneway/internal/udp, desc: *later}
+            - {pkg: laneway/internal/nic, desc: *later}
+            - {pkg: laneway/internal/pump, desc: *later}
+            - {pkg: laneway/internal/upgrade, desc: *later}
+            - {pkg: laneway/internal/dns, desc: *later}
+            - {pkg: laneway/internal/statedir, desc: *later}
             - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
         state-machines:
           list-mode: lax
-          files: ["!$test", "**/internal/{uplink,path,candidates,schedule,compat,lanes,lighthouse,mesh}/**"]
-          allow:
-            - laneway/internal/mono
-            - laneway/internal/gcm
-            - laneway/internal/bound
-            - laneway/internal/claim
-            - laneway/internal/units
-            - laneway/internal/wire
-            - laneway/internal/packet
-            - laneway/internal/offload
-            - laneway/internal/order
-            - laneway/internal/place
-            - laneway/internal/stripe
-            - laneway/internal/shape
-            - laneway/internal/turn
-            - laneway/internal/firewall
-            - laneway/internal/route
-            - laneway/internal/handshake
-            - laneway/internal/config
-            - laneway/internal/pki
-            - laneway/internal/handover
-            - laneway/internal/replies
-            - laneway/internal/flowcount
-            - laneway/internal/underlay
-            - laneway/internal/timer
-            - laneway/internal/window
-            - laneway/internal/repair
-            - laneway/internal/plane
-            - laneway/internal/path
-            - laneway/internal/schedule
-            - laneway/internal/compat
-            - laneway/internal/lanes
-            - laneway/internal/uplink
-            - laneway/internal/candidates
-            - laneway/internal/lighthouse
-            - laneway/internal/nldump
-            - laneway/internal/mesh
+          files: ["!$test", "**/internal/**", *proof, *wiring, *fleet, *linux, &machines "!**/internal/{uplink,path,candidates,schedule,compat,lanes,lighthouse,mesh}/**"]
           deny:
-            - {pkg: laneway/, desc: that package is in a later layer}
-            - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
+            - {pkg: laneway/internal/uplink, desc: *later}
+            - {pkg: laneway/internal/path, desc: *later}
+            - {pkg: laneway/internal/candidates, desc: *later}
+            - {pkg: laneway/internal/schedule, desc: *later}
+            - {pkg: laneway/internal/compat, desc: *later}
+            - {pkg: laneway/internal/lanes, desc: *later}
+            - {pkg: laneway/internal/lighthouse, desc: *later}
+            - {pkg: laneway/internal/mesh, desc: *later}
+            - {pkg: laneway/internal/nldump, desc: only lighthouse and later layers read the host's addresses}
+        data-path:
+          list-mode: lax
+          files: ["!$test", "**/internal/**", *proof, *wiring, *fleet, *linux, *machines, "!**/internal/plane/**"]
+          deny:
+            - {pkg: laneway/internal/plane, desc: *later}
         mesh-machines:
           list-mode: lax
           files: ["!$test", "**/internal/mesh/{hostmap,dial,rendezvous,relay,nebula}/**"]
@@ -156,53 +105,6 @@ linters:
           deny:
             - {pkg: laneway/internal/mesh, desc: a machine reaches the others only through its own Mesh interface}
             - {pkg: laneway/internal/lanes, desc: a machine reaches the lanes only through its own Mesh interface}
-        linux:
-          list-mode: lax
-          files: ["!$test", "**/internal/{tun,udp,nic,upgrade,pump,dns,statedir}/**"]
-          allow:
-            - laneway/internal/mono
-            - laneway/internal/gcm
-            - laneway/internal/bound
-            - laneway/internal/claim
-            - laneway/internal/units
-            - laneway/internal/wire
-            - laneway/internal/packet
-            - laneway/internal/offload
-            - laneway/internal/order
-            - laneway/internal/place
-            - laneway/internal/stripe
-            - laneway/internal/shape
-            - laneway/internal/turn
-            - laneway/internal/firewall
-            - laneway/internal/route
-            - laneway/internal/handshake
-            - laneway/internal/config
-            - laneway/internal/pki
-            - laneway/internal/handover
-            - laneway/internal/statedir
-            - laneway/internal/replies
-            - laneway/internal/flowcount
-            - laneway/internal/underlay
-            - laneway/internal/timer
-            - laneway/internal/window
-            - laneway/internal/repair
-            - laneway/internal/plane
-            - laneway/internal/path
-            - laneway/internal/schedule
-            - laneway/internal/compat
-            - laneway/internal/lanes
-            - laneway/internal/uplink
-            - laneway/internal/candidates
-            - laneway/internal/lighthouse
-            - laneway/internal/nldump
-            - laneway/internal/mesh
-            - laneway/internal/tun
-            - laneway/internal/nic
-            - laneway/internal/udp
-            - laneway/internal/pump
-            - laneway/internal/dns
-          deny:
-            - {pkg: laneway/, desc: that package is in a later layer}
         fleet-logic:
           list-mode: lax
           files: ["!$test", "**/internal/fleet/{policy,gossip}/**"]
@@ -216,13 +118,6 @@ linters:
           allow: [laneway/internal/config, laneway/internal/pki, laneway/internal/units, laneway/internal/statedir, laneway/internal/wire, laneway/internal/fleet]
           deny:
             - {pkg: laneway/, desc: a fleet reaches the tunnels only through package daemon}
-        wiring:
-          list-mode: lax
-          files: ["!$test", "**/internal/{daemon,api,metrics,doctor,hostload,logging,cli}/**"]
-          deny:
-            - {pkg: laneway/internal/lab, desc: the daemon does not carry its test rigs}
-            - {pkg: laneway/internal/sim, desc: the daemon does not carry its test rigs}
-            - {pkg: laneway/internal/nstest, desc: the daemon does not carry its test rigs}
     exhaustive:
       default-signifies-exhaustive: true
     nolintlint:
