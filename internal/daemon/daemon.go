@@ -42,7 +42,8 @@ type parts struct {
 	edge        *edge
 	firewall    *firewall.Firewall
 	plane       *plane.Plane
-	output      *pump.Output
+	device      pump.Device
+	carrier     pump.Carrier
 	control     *control
 	mesh        *mesh.Mesh      // for the control goroutine only
 	heir        *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
@@ -72,12 +73,13 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	p.firewall.OnRefusal(logRefusals(log.Logger))
 	var queueOf func(*packet.Flow) int
 	sockets := new(nic.Sockets)
+	p.device, p.carrier = pump.NoDevice{}, pump.UDP(edge.ports)
 	if edge.device != nil {
+		p.device = pump.TUN(edge.device, log.Logger, func() { p.plane.CountRefusedWrite() })
 		queueOf = edge.device.QueueOf
 		sockets.Link = edge.device.Index()
 		p.firewall.UseSockets(sockets.Accepted, &edge.history.Served, mono.Now())
 	}
-	p.output = pump.NewOutput(edge.device, edge.ports, log.Logger, func() { p.plane.CountRefusedWrite() })
 	p.plane = plane.New(plane.Config{
 		Cipher:    cfg.Cipher,
 		Firewall:  p.firewall,
@@ -89,7 +91,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		BBRMinRTT: sockets.BBRMinRTT,
 		USO:       edge.device != nil && edge.device.Features().USO,
 		Epoch:     random.Uint64(),
-		NewIO:     p.output.NewIO,
+		NewIO:     pump.NewOutput(p.device, p.carrier).NewIO,
 		Notify:    p.notify,
 		Alarm:     edge.planeAlarm.ringBy,
 
@@ -152,7 +154,7 @@ func (p *parts) notify(e plane.Event) (queued bool) {
 
 // start runs the data path, the timers and the workers until ctx ends.
 func (p *parts) start(ctx context.Context, group *errgroup.Group) {
-	group.Go(func() error { return pump.Run(ctx, p.plane, p.edge.device, p.edge.ports) })
+	group.Go(func() error { return pump.Run(ctx, p.plane, p.device, p.carrier) })
 	group.Go(func() error { return p.edge.controlAlarm.run(ctx, p.control.ring) })
 	group.Go(func() error {
 		return p.edge.planeAlarm.run(ctx, func() { p.edge.planeAlarm.ringBy(p.plane.Expire(mono.Now())) })

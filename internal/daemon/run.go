@@ -114,7 +114,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	for {
 		next, err := d.run(ctx, p, current, began)
 		if next == nil {
-			p.output.Drain()
+			p.device.Drain()
 			return err
 		}
 		current, began = next.current, func(context.Context) {}

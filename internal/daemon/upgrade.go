@@ -152,7 +152,7 @@ func (d *process) carryOn(answer chan<- upgraded, why error) {
 func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 	defer releaseCollector()
 	stopped.plane.Flush(mono.Now())
-	stopped.output.Drain()
+	stopped.device.Drain()
 	changed := make(chan []handover.Conn)
 	go func() { changed <- stopped.firewall.SaveChanges(mono.Now()) }()
 	state := stopped.mesh.Save(mono.Now())

@@ -2,64 +2,44 @@ package pump
 
 import (
 	"errors"
-	"log/slog"
-	"sync/atomic"
-
-	"golang.org/x/sys/unix"
 
 	"laneway/internal/mono"
-	"laneway/internal/offload"
-	"laneway/internal/tun"
+	"laneway/internal/plane"
 )
 
-// maxRefusals is how many writes with one offload must fail in a row before it is
-// given up. Fewer could be a peer's odd packets.
-const maxRefusals = 8
-
-// deviceWriter is one thread's way into the device.
-type deviceWriter struct {
-	*tun.Device
-	refusals *[offload.NumKinds]atomic.Int32 // shared by all threads
-	splitter offload.Splitter
-	log      *slog.Logger
+// A Device is where the host's own packets come from and go to. Each starts with a virtio header.
+type Device interface {
+	// Queues lists the queues, which never change. A flow's packets are all read from one.
+	Queues() []Queue
+	// NewWriter returns one thread's way in.
+	NewWriter() DeviceWriter
+	// Drain waits until the host has all that was delivered.
+	Drain()
 }
 
-// newDeviceWriter returns one that each thread may copy before its first write.
-func newDeviceWriter(dev *tun.Device, log *slog.Logger) deviceWriter {
-	w := deviceWriter{Device: dev, refusals: new([offload.NumKinds]atomic.Int32), log: log}
-	if dev != nil {
-		f := dev.Features()
-		for kind, on := range map[offload.Kind]bool{offload.Checksum: f.TSO || f.USO, offload.TSO: f.TSO, offload.USO: f.USO} {
-			if !on {
-				w.refusals[kind].Store(maxRefusals)
-			}
-		}
-	}
-	return w
+// A Queue has packets for the network. One thread reads it at a time.
+type Queue interface {
+	plane.Queue
+	// FD is readable while a packet waits.
+	FD() int
 }
 
-// write does the work of any offload that is switched off, or that the kernel refuses.
-func (w *deviceWriter) write(parts [][]byte) error {
-	queue := w.Queues()[tun.EndsOf(parts).Among(len(w.Queues()))]
-	kind := offload.KindOf(parts[0])
-	refusals := &w.refusals[kind]
-	refused := refusals.Load()
-	if refused >= maxRefusals {
-		return w.splitter.Split(parts, queue.Write)
-	}
-	err := queue.Write(parts)
-	if err != nil && offload.IsBig(parts) {
-		w.PauseBigTCP(mono.Now())
-		return w.splitter.Split(parts, queue.Write)
-	}
-	if kind == offload.None || !errors.Is(err, unix.EINVAL) {
-		if refused > 0 && err == nil {
-			refusals.CompareAndSwap(refused, 0)
-		}
-		return err
-	}
-	if err = w.splitter.Split(parts, queue.Write); err == nil && refusals.Add(1) == maxRefusals {
-		w.log.Warn("The kernel refuses an offload in writes to the device, so they go without it, which is slower", "offload", kind)
-	}
-	return err
+// A DeviceWriter is never used by two threads at once.
+type DeviceWriter interface {
+	// Deliver takes one packet, and keeps none of its parts. It may be called with the lock of a queue's
+	// plane.Ingress held, so it must not wait for a queue to be read.
+	Deliver(parts [][]byte) error
+	// BigTCP reports whether Deliver takes IPv4 TCP of up to offload.MaxBigPacket.
+	BigTCP(now mono.Time) bool
 }
+
+// NoDevice is the Device of a host under tun.disabled.
+type NoDevice struct{}
+
+var errNoDevice = errors.New("tun.disabled is set")
+
+func (NoDevice) Queues() []Queue           { return nil }
+func (d NoDevice) NewWriter() DeviceWriter { return d }
+func (NoDevice) Drain()                    {}
+func (NoDevice) Deliver([][]byte) error    { return errNoDevice }
+func (NoDevice) BigTCP(mono.Time) bool     { return false }

@@ -21,7 +21,7 @@ func forwarderCount() int { return min(cores().cores, maxForwarders) }
 // It has a goroutine only while packets wait.
 type forwarder struct {
 	place   int // among the process's CPUs
-	device  deviceWriter
+	device  offloadWriter
 	refused func()
 
 	mu       sync.Mutex

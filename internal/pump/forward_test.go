@@ -38,7 +38,8 @@ func TestAForwardedFlowKeepsToOneTransmitRing(t *testing.T) {
 			if out, err := exec.Command("unshare", "--mount", "bash", "-ec", script).CombinedOutput(); err != nil {
 				t.Fatalf("%v: %s", err, out)
 			}
-			out := NewOutput(dev, ports, slog.New(slog.DiscardHandler), func() { t.Error("the device refused a write") })
+			device := TUN(dev, slog.New(slog.DiscardHandler), func() { t.Error("the device refused a write") })
+			out := NewOutput(device, UDP(ports))
 			var threads [rings]plane.IO
 			for i := range threads {
 				threads[i] = out.NewIO()
@@ -56,7 +57,7 @@ func TestAForwardedFlowKeepsToOneTransmitRing(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			out.Drain()
+			device.Drain()
 			stats := nstest.Run(t, "tc -s class show dev lan")
 			if used := regexp.MustCompile(`bytes ([1-9]\d*) pkt`).FindAllStringSubmatch(stats, -1); len(used) != 1 || used[0][1] != fmt.Sprint(packets) {
 				t.Errorf("want %d packets in one ring:\n%s", packets, stats)

@@ -41,7 +41,7 @@ func TestRefusedSuperPacketsAreSplit(t *testing.T) {
 	app := must(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(here)))
 	defer app.Close()
 	var log bytes.Buffer
-	io := NewOutput(dev, ports, slog.New(slog.NewTextHandler(&log, nil)), func() {}).NewIO()
+	io := NewOutput(TUN(dev, slog.New(slog.NewTextHandler(&log, nil)), func() {}), UDP(ports)).NewIO()
 
 	const joined = 3
 	nstest.Refuse(t, unix.SYS_WRITEV, 2, 1+joined, unix.EINVAL) // a part for the headers, and one for each payload
@@ -87,7 +87,7 @@ func TestBigWritesArriveEvenIfTheKernelLacksThePages(t *testing.T) {
 	tap := must(net.ListenIP("ip4:tcp", nil))
 	defer tap.Close()
 	_ = tap.SetReadBuffer(4 << 20)
-	io := NewOutput(dev, ports, slog.New(slog.DiscardHandler), func() {}).NewIO()
+	io := NewOutput(TUN(dev, slog.New(slog.DiscardHandler), func() {}), UDP(ports)).NewIO()
 
 	payload := bytes.Repeat([]byte("0123456789"), 7000)
 	write := offloadtest.Super(packettest.TCP(there, here, packettest.Segment{Flags: packet.ACK, Payload: payload}), 1400)
@@ -115,7 +115,7 @@ func TestProbeThatIsTooLongForTheLinkIsNoFailure(t *testing.T) {
 	nstest.Run(t, "ip link set lo mtu 1280")
 	ports := must(udp.Listen(udp.Options{Host: netip.IPv4Unspecified(), Receivers: 1, PoolSize: udp.NoPool}))
 	defer ports.Close()
-	io := NewOutput(nil, ports, slog.New(slog.DiscardHandler), func() {}).NewIO()
+	io := NewOutput(NoDevice{}, UDP(ports)).NewIO()
 	for _, c := range []struct {
 		name, to string
 		typ      wire.Type

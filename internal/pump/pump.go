@@ -1,6 +1,6 @@
-// Package pump runs the threads that move packets between the kernel and the plane.
+// Package pump runs the threads that move packets between the plane, a Device and a Carrier.
 //
-// Every TUN queue and socket is a source, and waits in an epoll set. A worker takes the sources
+// Every queue and socket is a source, and waits in an epoll set. A worker takes the sources
 // that are due in turn, and carries one batch of each from read to write. Waking a thread costs
 // as much as a batch, so there is one rule: as few workers run as keep up with what is due.
 //
@@ -21,8 +21,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/plane"
-	"laneway/internal/tun"
-	"laneway/internal/udp"
 )
 
 // pump is what all workers share.
@@ -43,20 +41,17 @@ type pump struct {
 	spare   []*batch
 }
 
-// Run moves packets until ctx ends or the device fails. The device may be nil.
-func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports) error {
+// Run moves packets until ctx ends or a read fails.
+func Run(ctx context.Context, p *plane.Plane, device Device, carrier Carrier) error {
 	inner, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	pm := &pump{plane: p, fail: fail, cpuBudget: cpuBudget{allowance: cores()}}
-	if dev != nil {
-		for i, q := range dev.Queues() {
-			pm.sources = append(pm.sources, &source{fd: q.FD(), queue: q, ingress: p.Ingress(i), lone: len(dev.Queues()) == 1})
-		}
+	queues := device.Queues()
+	for i, q := range queues {
+		pm.sources = append(pm.sources, &source{fd: q.FD(), queue: q, ingress: p.Ingress(i), lone: len(queues) == 1})
 	}
-	for _, s := range ports.Sockets() {
-		if s.Kind() != udp.Punch {
-			pm.sources = append(pm.sources, &source{fd: s.FD(), socket: s, limit: 2, arrivals: arrivals{buffer: s.ReadBuffer}})
-		}
+	for _, s := range carrier.Sockets() {
+		pm.sources = append(pm.sources, socketSource(s))
 	}
 	for _, pl := range []**pool{&pm.light, &pm.bulk} {
 		var err error

@@ -34,7 +34,7 @@ func TestEverySocketIsServedInOrderUntilTheEnd(t *testing.T) {
 			}
 		})
 	}
-	p = plane.New(plane.Config{NewIO: NewOutput(nil, ports, nil, nil).NewIO, Alarm: alarm, Notify: func(e plane.Event) bool {
+	p = plane.New(plane.Config{NewIO: NewOutput(NoDevice{}, UDP(ports)).NewIO, Alarm: alarm, Notify: func(e plane.Event) bool {
 		if e.Kind == plane.EventMessage {
 			events <- e
 		}
@@ -47,7 +47,7 @@ func TestEverySocketIsServedInOrderUntilTheEnd(t *testing.T) {
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error)
-	go func() { ended <- Run(ctx, p, nil, ports) }()
+	go func() { ended <- Run(ctx, p, NoDevice{}, UDP(ports)) }()
 	defer func() {
 		if stop(); <-ended != nil {
 			t.Error("Run failed")

@@ -30,7 +30,7 @@ const (
 	crowdBytes = 32 << 10
 )
 
-// source is a TUN queue or a socket.
+// source is a Queue or a Socket.
 type source struct {
 	id int32
 	fd int
@@ -47,7 +47,8 @@ type source struct {
 	lone    bool // queue is the device's only one
 	packets int  // in its last batch
 
-	socket   *udp.Socket
+	socket   Socket
+	slot     int // the socket's
 	limit    int // how many messages to read at once
 	tickets  uint64
 	arrivals arrivals
@@ -62,6 +63,10 @@ type source struct {
 	crowd atomic.Bool
 
 	_ [64]byte // keeps the next source off these cache lines
+}
+
+func socketSource(s Socket) *source {
+	return &source{fd: s.FD(), socket: s, slot: s.Slot(), limit: 2, arrivals: arrivals{buffer: s.ReadBuffer}}
 }
 
 // batch is one read from a socket, on its way to the device.
@@ -149,7 +154,7 @@ func (w *worker) receive(s *source, quota int) int {
 	}
 	b := w.batch
 	s.uncommitted.Add(1)
-	messages, err := b.reader.Read(s.socket, s.limit)
+	messages, err := s.socket.Read(b.reader, s.limit)
 	if err != nil {
 		w.fail(fmt.Errorf("read from a socket: %w", err))
 	}
@@ -183,7 +188,7 @@ func (w *worker) receive(s *source, quota int) int {
 	now := mono.Now()
 	for i := range messages {
 		m := &messages[i]
-		b.in.Open(plane.GSOBatch{Data: m.Data, Segment: m.Segment, TOS: m.TOS}, plane.Path{Port: s.socket.Slot(), Local: m.To, Link: m.Link, Addr: m.From}, m.Stamp, now)
+		b.in.Open(plane.GSOBatch{Data: m.Data, Segment: m.Segment, TOS: m.TOS}, plane.Path{Port: s.slot, Local: m.To, Link: m.Link, Addr: m.From}, m.Stamp, now)
 	}
 	if !shared && !bulk {
 		s.note(b.in.OnlyAcks())

@@ -4,7 +4,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/mono"
-	"laneway/internal/udp"
 )
 
 // unread finds how far behind the workers are with the sockets that data comes to. One goroutine at a time may use it.
@@ -20,7 +19,7 @@ type unread struct {
 func newUnread(sources []*source) *unread {
 	u := &unread{}
 	for _, s := range sources {
-		if s.socket != nil && (s.socket.Kind() == udp.Data || s.socket.Kind() == udp.Pool) {
+		if s.socket != nil && s.socket.CarriesData() {
 			u.sources, u.polls = append(u.sources, s), append(u.polls, unix.PollFd{Fd: int32(s.fd), Events: unix.POLLIN})
 		}
 	}

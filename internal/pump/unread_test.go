@@ -18,14 +18,14 @@ func TestADatagramIsUnreadUntilItIsCommitted(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer ports.Close()
-	pm := &pump{plane: plane.New(plane.Config{NewIO: NewOutput(nil, ports, nil, nil).NewIO}), fail: func(err error) { t.Error(err) }}
+	pm := &pump{plane: plane.New(plane.Config{NewIO: NewOutput(NoDevice{}, UDP(ports)).NewIO}), fail: func(err error) { t.Error(err) }}
 	if pm.light, err = pm.newPool(); err != nil {
 		t.Fatal(err)
 	}
 	defer unix.Close(pm.light.epoll)
 	defer pm.light.end()
 	socket := ports.Sockets()[len(ports.Sockets())-1]
-	s := &source{fd: socket.FD(), socket: socket, limit: 2, arrivals: arrivals{buffer: socket.ReadBuffer}}
+	s := socketSource(udpSocket{socket})
 	u, w := newUnread([]*source{s}), &worker{pool: pm.light}
 	expect := func(when string, least, most mono.Time) {
 		t.Helper()

@@ -36,7 +36,7 @@ func newRig(t *testing.T) *rig {
 	r := &rig{ports: must(udp.Listen(udp.Options{Host: localhost, Receivers: 1}))}
 	ca, settings := pkitest.NewCA("test"), config.Default()
 	id, peer := ca.Identity(pkitest.Host{Name: "a", Networks: []string{"10.0.0.1/24"}}), ca.Peer(pkitest.Host{Name: "b", Networks: []string{"10.0.0.2/24"}})
-	r.IO, settings.Firewall.Inbound = NewOutput(nil, r.ports, nil, func() {}).NewIO(), []config.Rule{{}}
+	r.IO, settings.Firewall.Inbound = NewOutput(NoDevice{}, UDP(r.ports)).NewIO(), []config.Rule{{}}
 	p := plane.New(plane.Config{
 		Cipher: settings.Cipher, Firewall: must(firewall.New(settings.Firewall, id.Initiating().Cert, id.CAs())), Device: true,
 		NewIO: func() plane.IO { return r }, Notify: func(plane.Event) bool { return true }, Alarm: func(mono.Time) {},
@@ -50,7 +50,8 @@ func newRig(t *testing.T) *rig {
 	}
 	t.Cleanup(func() { r.ports.Close() })
 	for i, socket := range r.ports.Sockets() {
-		s := &source{id: int32(i), fd: socket.FD(), socket: socket, limit: readSlots, arrivals: arrivals{buffer: socket.ReadBuffer}}
+		s := socketSource(udpSocket{socket})
+		s.id, s.limit = int32(i), readSlots
 		pm.sources = append(pm.sources, s)
 		s.take()
 		pm.release(s, false)

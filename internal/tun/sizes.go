@@ -24,11 +24,8 @@ func (d *Device) reviewBigTCP() {
 	d.bigTCPFrom.Store(int64(bigTCPFrom))
 }
 
-// BigTCP reports whether Write takes IPv4 TCP of up to offload.MaxBigPacket. It is false for a nil device.
+// BigTCP reports whether Write takes IPv4 TCP of up to offload.MaxBigPacket.
 func (d *Device) BigTCP(now mono.Time) bool {
-	if d == nil {
-		return false
-	}
 	from := d.bigTCPFrom.Load()
 	return from != 0 && int64(now) >= from
 }
