@@ -21,7 +21,7 @@ func (t *Tunnel) Bypass(now mono.Time) {
 	p := t.plane
 	for _, addr := range t.addrs {
 		for _, standIn := range p.routes.Load().StandIns(addr) {
-			if t.peer.bypassEnds.Swap(int64(mono.Never)) != int64(mono.Never) {
+			if t.peer.bypassEnds.Swap(mono.Never) != mono.Never {
 				p.peers.version.Add(1)
 			}
 			p.await(standIn, nil, gated{}, now)
@@ -31,13 +31,13 @@ func (t *Tunnel) Bypass(now mono.Time) {
 
 // EndBypass gives t's peer its flows back.
 func (t *Tunnel) EndBypass(now mono.Time) {
-	if t.peer.bypassEnds.CompareAndSwap(int64(mono.Never), int64(now.Add(resetTrip))) {
+	if t.peer.bypassEnds.CompareAndSwap(mono.Never, now.Add(resetTrip)) {
 		t.plane.peers.version.Add(1)
 	}
 }
 
 // Bypassed reports whether other gateways stand in for t's peer.
-func (t *Tunnel) Bypassed() bool { return t.peer.bypassEnds.get() == mono.Never }
+func (t *Tunnel) Bypassed() bool { return t.peer.bypassEnds.Get() == mono.Never }
 
 // inReach returns a flow's gateway, or if that is bypassed the first of its route's that is not.
 func (d *directory) inReach(gateway, own netip.Addr, others []netip.Addr) netip.Addr {
@@ -71,7 +71,7 @@ func (p *Plane) refusesReset(t *Tunnel, reset *packet.Info, now mono.Time) bool 
 	sent := packet.Info{Flow: reset.Reverse(), FilterSrcPort: reset.FilterDstPort, FilterDstPort: reset.FilterSrcPort}
 	awaited := func(addr netip.Addr) bool {
 		gateway := p.peers.primary(addr)
-		if gateway == nil || gateway.peer == t.peer || now >= gateway.peer.bypassEnds.get() {
+		if gateway == nil || gateway.peer == t.peer || now >= gateway.peer.bypassEnds.Get() {
 			return false
 		}
 		open, _ := p.cfg.Firewall.Carries(gateway.filter, &sent, now)

@@ -82,14 +82,14 @@ func (l *Lane) Classes() []Class {
 // mainClass is the class of the latest heavy flow, or failing that of the latest light one.
 type mainClass struct {
 	class atomic.Uint32
-	heavy instant
+	heavy mono.Instant
 }
 
 func (m *mainClass) note(class uint8, heavy bool, now mono.Time) {
 	if heavy {
-		m.heavy.touch(now)
+		m.heavy.Touch(now)
 	}
-	if heavy || now.Sub(m.heavy.get()) > heavyClass {
+	if heavy || now.Sub(m.heavy.Get()) > heavyClass {
 		m.class.Store(uint32(class))
 	}
 }

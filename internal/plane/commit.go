@@ -50,7 +50,7 @@ type receiver struct {
 	progress atomic.Uint64 // the sequence number reached, above the count accepted
 	longest  atomic.Uint32 // see Lane.TakeLongest
 	hold     atomic.Int64
-	used     instant
+	used     mono.Instant
 }
 
 func newReceiver(l *Lane, s func() secret) *receiver {
@@ -219,8 +219,8 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 	}
 	in.settle(r, now)
 	if heard {
-		t.last.heard.touch(now)
-		r.used.touch(now)
+		t.last.heard.Touch(now)
+		r.used.Touch(now)
 		// Messages pass the data that waits for its turn among tunnels or hops, which must not look lost.
 		came := r.accepted + uint32(len(r.aside.byClass[changeClass])+len(r.aside.byClass[hopClass]))
 		r.progress.Store((r.window.Highest()+1)<<32 | uint64(came))
@@ -242,7 +242,7 @@ func (t *Tunnel) countReceived(in *traffic, came Traffic, now mono.Time) {
 	if came.RxPackets > 0 {
 		in.rxPackets.Add(came.RxPackets)
 		in.rxBytes.Add(came.RxBytes)
-		t.last.dataHeard.touch(now)
+		t.last.dataHeard.Touch(now)
 		t.noteActive(now)
 	}
 }
@@ -257,8 +257,8 @@ func (t *Tunnel) noteSource(d *datagram, now mono.Time) {
 	if current.Relay != nil && d.Type == wire.TypeTest && d.Subtype == wire.SubtypeTestRequest {
 		return
 	}
-	if (current.Relay != nil || current.Addr != d.from.Addr) && now.Sub(t.reported.roamed.get()) >= roamGap {
-		t.reported.roamed.touch(now)
+	if (current.Relay != nil || current.Addr != d.from.Addr) && now.Sub(t.reported.roamed.Get()) >= roamGap {
+		t.reported.roamed.Touch(now)
 		t.plane.notify(Event{Kind: EventRoamed, Tunnel: t, From: d.from})
 	}
 }
@@ -347,7 +347,7 @@ func (in *Inbound) laneControl(d *datagram, now mono.Time) {
 }
 
 func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
-	d.relay.used.touch(now)
+	d.relay.used.Touch(now)
 	d.relay.sample(false, d.body)
 	if !d.relay.forwards.Load() {
 		in.unframe(d, now)

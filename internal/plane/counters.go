@@ -91,7 +91,7 @@ func (t *Tunnel) Gaps() (came, lost uint32) {
 func (t *Tunnel) Counters() Counters {
 	traffic, pc := t.base.Traffic(), &t.peer.pacer
 	s := Counters{
-		Datagrams: traffic.TxPackets + traffic.RxPackets, DataSpoke: t.last.dataSpoke.get(), DataHeard: t.last.dataHeard.get(), LongCame: t.nebula.long.count.Load(),
+		Datagrams: traffic.TxPackets + traffic.RxPackets, DataSpoke: t.last.dataSpoke.Get(), DataHeard: t.last.dataHeard.Get(), LongCame: t.nebula.long.count.Load(),
 		BytesOut: traffic.TxBytes, BytesIn: traffic.RxBytes, FullCame: t.nebula.long.full.Load(), LongestCame: int(t.nebula.long.longest.Load()),
 	}
 	s.Came, s.Lost = t.Gaps()

@@ -25,7 +25,7 @@ type peer struct {
 	tunnels  int                    // belongs to the control goroutine
 	ways     ways
 	// bypassEnds is mono.Never during a Bypass, and afterwards when its last reset is due.
-	bypassEnds instant
+	bypassEnds mono.Instant
 }
 
 // directory says which tunnel carries data to each overlay address, and has their gates.
@@ -33,7 +33,7 @@ type directory struct {
 	// A flow keeps its answer until version rises, or its tunnel ceases to be primary. So peers that come and go do not disturb the others' flows.
 	version atomic.Uint32
 	// running is when this process was last seen to run, and paused is the time.Duration of all its pauses.
-	running instant
+	running mono.Instant
 	paused  atomic.Int64
 
 	mu        sync.RWMutex

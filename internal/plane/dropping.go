@@ -17,13 +17,13 @@ const (
 // dropSpell follows a peer whose data is authentic, and so proves it alive, but is not delivered.
 // What a firewall rule refuses counts as delivered, since that is meant.
 type dropSpell struct {
-	since, last instant // since is zero if the latest data was delivered
+	since, last mono.Instant // since is zero if the latest data was delivered
 	why         atomic.Uint32
 }
 
 func (s *dropSpell) end() {
-	if s.since.Load() != 0 {
-		s.since.Store(0)
+	if s.since.Get() != 0 {
+		s.since.Set(0)
 	}
 }
 
@@ -38,16 +38,16 @@ func (s *dropSpell) note(why Drop, now mono.Time) {
 		s.end()
 		return
 	}
-	if s.since.get() == 0 || now.Sub(s.last.get()) > droppingGap {
-		s.since.Store(int64(now))
+	if s.since.Get() == 0 || now.Sub(s.last.Get()) > droppingGap {
+		s.since.Set(now)
 	}
-	s.last.touch(now)
+	s.last.Touch(now)
 	s.why.Store(uint32(why))
 }
 
 // Dropping reports whether all the data that the peer has lately sent was dropped here, and the latest reason.
 func (t *Tunnel) Dropping(now mono.Time) (Drop, bool) {
 	s := &t.peer.dropping
-	since, last := s.since.get(), s.last.get()
+	since, last := s.since.Get(), s.last.Get()
 	return Drop(s.why.Load()), since != 0 && last.Sub(since) >= droppingAfter && now.Sub(last) <= droppingGap
 }

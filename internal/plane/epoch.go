@@ -58,7 +58,7 @@ type ranking struct {
 
 	// These order a Nebula's tunnels (nebula_order.go). latest is when the top one's last data
 	// arrived, and contested is a copy of unranked.until for threads that take no lock.
-	latest, contested instant
+	latest, contested mono.Instant
 	unranked          unranked
 	// atGap says that some of the top one's data waits for an earlier datagram.
 	atGap   atomic.Bool
@@ -108,8 +108,8 @@ func (t *Tunnel) Ranked() bool { return t.rank.Load() != 0 }
 func (r *ranking) barsNebula(t *Tunnel) bool { return r.epoch != 0 && t.serial < r.serial }
 
 func (t *Tunnel) reportOvertaken(now mono.Time) {
-	if now.Sub(t.reported.overtaken.get()) >= overtakenGap && t.Overtaken() {
-		t.reported.overtaken.touch(now)
+	if now.Sub(t.reported.overtaken.Get()) >= overtakenGap && t.Overtaken() {
+		t.reported.overtaken.Touch(now)
 		t.plane.notify(Event{Kind: EventOvertaken, Tunnel: t})
 	}
 }

@@ -107,7 +107,7 @@ func (in *Inbound) laneFrame(d *datagram, now mono.Time) {
 	case relay == nil || relay.forwards.Load() && relay.nextHop() == nil:
 		in.plane.deadEnd(d, h.Entry(), now)
 	default:
-		relay.used.touch(now)
+		relay.used.Touch(now)
 		if in.startFrameRun(frameRun{flow: wire.FrameFlow(relay.target, h.Channel()), relay: relay, channel: h.Channel()}, d, now) {
 			in.addFrames(d)
 		}

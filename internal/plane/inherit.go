@@ -195,20 +195,6 @@ func (p *Plane) inheritedFlowOf(info *packet.Info, waiting *fragments) packet.Fl
 	return key
 }
 
-// age is as in handover.Idle.
-func (i *instant) age(now mono.Time) time.Duration {
-	if i.get() == 0 {
-		return -1
-	}
-	return max(0, now.Sub(i.get()))
-}
-
-func (i *instant) inherit(age time.Duration, now mono.Time) {
-	if age >= 0 {
-		i.Store(int64(max(1, now.Add(-age))))
-	}
-}
-
 // Order returns what has been delivered from t's peer.
 func (sv *Saver) Order(t *Tunnel) handover.Order {
 	r := &t.peer.ranking
@@ -227,7 +213,7 @@ func (sv *Saver) Session(t *Tunnel) handover.Session {
 		Serial: t.serial, LocalIndex: uint32(t.base.local), RemoteIndex: uint32(t.base.remote),
 		Initiator: t.initiator, Confirmed: t.Confirmed(), Laneway: t.Laneway(), Send: t.nebula.send, Recv: t.nebula.recv,
 		Home: t.Path().Save(), Nebula: saveCounters(t.nebula.tx, t.nebula.rx), Rank: t.rank.Load(),
-		Idle: handover.Idle{Heard: t.last.heard.age(sv.now), Spoke: t.last.spoke.age(sv.now), DataHeard: t.last.dataHeard.age(sv.now), DataSpoke: t.last.dataSpoke.age(sv.now), OwnHeard: t.peer.ranking.latest.age(sv.now)},
+		Idle: handover.Idle{Heard: t.last.heard.Age(sv.now), Spoke: t.last.spoke.Age(sv.now), DataHeard: t.last.dataHeard.Age(sv.now), DataSpoke: t.last.dataSpoke.Age(sv.now), OwnHeard: t.peer.ranking.latest.Age(sv.now)},
 	}
 	if t.offer == nil {
 		return s
@@ -315,14 +301,14 @@ func (r *Relay) Inherit(newest uint64) { r.newest = newest }
 // SaveInner returns what InheritInner needs in another process.
 func (r *Relay) SaveInner(now mono.Time) handover.Inner {
 	inner := r.Inner()
-	return handover.Inner{Index: uint32(inner.Index), Called: inner.Called, DataAge: r.inner.data.age(now)}
+	return handover.Inner{Index: uint32(inner.Index), Called: inner.Called, DataAge: r.inner.data.Age(now)}
 }
 
 // InheritInner takes what SaveInner returned.
 func (r *Relay) InheritInner(saved handover.Inner, now mono.Time) {
 	if saved.Index != 0 {
 		r.SetInner(Inner{Index: wire.Index(saved.Index), Called: saved.Called})
-		r.inner.data.inherit(saved.DataAge, now)
+		r.inner.data.SetAge(saved.DataAge, now)
 	}
 }
 
@@ -398,13 +384,13 @@ func (p *Plane) InheritTunnel(s *handover.Session, addrs []netip.Addr, filter *f
 	t.confirmed.Store(s.Confirmed)
 	t.laneway.Store(s.Laneway)
 	t.rank.Store(s.Rank)
-	t.last.heard.inherit(s.Idle.Heard, now)
-	t.last.spoke.inherit(s.Idle.Spoke, now)
-	t.last.dataHeard.inherit(s.Idle.DataHeard, now)
-	if latest := &t.peer.ranking.latest; now.Add(-s.Idle.OwnHeard) > latest.get() {
-		latest.inherit(s.Idle.OwnHeard, now)
+	t.last.heard.SetAge(s.Idle.Heard, now)
+	t.last.spoke.SetAge(s.Idle.Spoke, now)
+	t.last.dataHeard.SetAge(s.Idle.DataHeard, now)
+	if latest := &t.peer.ranking.latest; now.Add(-s.Idle.OwnHeard) > latest.Get() {
+		latest.SetAge(s.Idle.OwnHeard, now)
 	}
-	t.last.dataSpoke.inherit(s.Idle.DataSpoke, now)
+	t.last.dataSpoke.SetAge(s.Idle.DataSpoke, now)
 	return t, nil
 }
 

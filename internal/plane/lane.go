@@ -187,9 +187,9 @@ func (l *Lane) Retire(drain time.Duration) { l.tx.Load().retire(drain) }
 // A packet that leaves before then is also given longerPath.
 func (l *Lane) AwaitUntil(until mono.Time) {
 	s := l.tx.Load()
-	s.awaited.touch(until)
+	s.awaited.Touch(until)
 	for _, leg := range s.others() {
-		leg.awaited.touch(until)
+		leg.awaited.Touch(until)
 	}
 }
 
@@ -314,7 +314,7 @@ func (l *Lane) adopt(r *receiver, now mono.Time) *receiver {
 	r.key.List(&l.tunnel.plane.keys)
 	r.sequence.Start(0, hold, now)
 	l.rxECN.latest.Store(uint32(wire.ECNIntact))
-	r.used.touch(now)
+	r.used.Touch(now)
 	legs = append(slices.Clone(legs), r)
 	slices.SortFunc(legs, func(a, b *receiver) int { return int(a.leg) - int(b.leg) })
 	l.keep(legs, max(0, len(legs)-maxLegs))
@@ -337,7 +337,7 @@ func (l *Lane) sweep(now mono.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	legs, n := l.legs(), 0
-	for n < replaced(legs) && now.Sub(legs[n].used.get()) > legIdle {
+	for n < replaced(legs) && now.Sub(legs[n].used.Get()) > legIdle {
 		n++
 	}
 	l.keep(legs, n)

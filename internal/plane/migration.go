@@ -259,7 +259,7 @@ func (t *Tunnel) SetUnproved(unproved bool) { t.nebula.unproved = unproved }
 
 // MayStraggle reports whether data for a Nebula peer may be on its way. What is known of recent data may be a guess, or out of date.
 func (t *Tunnel) MayStraggle(now mono.Time) bool {
-	spoke := t.last.dataSpoke.get()
+	spoke := t.last.dataSpoke.Get()
 	return t.nebula.unproved || spoke != 0 && now.Sub(spoke) < tailLife
 }
 

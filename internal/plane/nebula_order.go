@@ -46,7 +46,7 @@ func (r *ranking) lead(from *Path) time.Duration {
 func (r *ranking) passed(from *Path, stamp mono.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return stamp.Add(r.lead(from)) < r.latest.get()
+	return stamp.Add(r.lead(from)) < r.latest.Get()
 }
 
 // noteUnranked has the data that arrives after stamp on the peer's other tunnels wait, for so long at most.
@@ -58,7 +58,7 @@ func (r *ranking) noteUnranked(from *Path, stamp mono.Time, wait time.Duration) 
 		r.unranked.since = stamp
 	}
 	r.unranked.until = max(r.unranked.until, stamp.Add(wait))
-	r.contested.Store(int64(r.unranked.until))
+	r.contested.Set(r.unranked.until)
 }
 
 // isNebulaData leaves out relay frames, which stay on a replaced tunnel until their entry has moved.
@@ -69,7 +69,7 @@ func (t *Tunnel) top() bool { return t.rank.Load() == t.peer.ranking.top.Load() 
 // mayWaitForOthers reports whether a batch that begins with d has to ask turnAmongTunnels. It takes no lock.
 func (d *datagram) mayWaitForOthers() bool {
 	t := d.rx.lane.tunnel
-	return !t.Laneway() && (!t.top() || d.stamp <= t.peer.ranking.contested.get())
+	return !t.Laneway() && (!t.top() || d.stamp <= t.peer.ranking.contested.Get())
 }
 
 // turnAmongTunnels returns the time up to which the sockets must have been read before d is ranked, or 0 if it need not wait.
@@ -114,10 +114,10 @@ func (r *ranking) mayTakeTop(t *Tunnel, d *datagram) bool {
 		return false
 	case r.epoch != 0: // Nebula has taken a Laneway's place
 		return true
-	case d.stamp < r.latest.get() && (t.Ranked() || d.stamp.Add(r.lead(&d.from)) < r.latest.get()):
+	case d.stamp < r.latest.Get() && (t.Ranked() || d.stamp.Add(r.lead(&d.from)) < r.latest.Get()):
 		return false
 	case r.needsProof(t, d):
-		return t.nebula.proof.covers(d, r.latest.get())
+		return t.nebula.proof.covers(d, r.latest.Get())
 	default:
 		return oneWay(d.from, r.via) || d.stamp.Sub(r.raised) >= nebulaSkew
 	}
@@ -127,7 +127,7 @@ func (r *ranking) mayTakeTop(t *Tunnel, d *datagram) bool {
 // That way may have held it for any time. The caller holds r.mu.
 func (r *ranking) needsProof(t *Tunnel, d *datagram) bool {
 	return r.epoch == 0 && r.top.Load() != 0 && !oneWay(d.from, r.via) &&
-		(t.Ranked() || t.serial < r.serial || t.nebula.takenUp.get().Add(r.lead(&d.from)) < r.latest.get())
+		(t.Ranked() || t.serial < r.serial || t.nebula.takenUp.Get().Add(r.lead(&d.from)) < r.latest.Get())
 }
 
 // returnProof is a test of a tunnel that Nebula may have gone back to. Its peer's ranking.mu guards it.
@@ -145,14 +145,14 @@ func (p returnProof) covers(d *datagram, after mono.Time) bool {
 // askProof raises EventReturned. The caller holds ranking.mu.
 func (t *Tunnel) askProof(now mono.Time) {
 	p := &t.nebula.proof
-	stale := p.asked <= t.peer.ranking.latest.get()
-	if !stale && p.answer != 0 || now.Sub(t.reported.returned.get()) < overtakenGap {
+	stale := p.asked <= t.peer.ranking.latest.Get()
+	if !stale && p.answer != 0 || now.Sub(t.reported.returned.Get()) < overtakenGap {
 		return
 	}
 	if stale {
 		*p = returnProof{asked: now}
 	}
-	t.reported.returned.touch(now)
+	t.reported.returned.Touch(now)
 	t.plane.notify(Event{Kind: EventReturned, Tunnel: t})
 }
 
@@ -200,7 +200,7 @@ func (t *Tunnel) noteArrival(d *datagram) {
 		return
 	}
 	r := &t.peer.ranking
-	r.latest.Store(int64(d.stamp))
+	r.latest.Set(d.stamp)
 	r.transit.Store(t.transit.Load())
 	if d.rx.dataFrom == nil || d.from != *d.rx.dataFrom {
 		r.mu.Lock()
@@ -242,5 +242,5 @@ func (t *Tunnel) left() bool {
 		return closed != 0
 	}
 	primary := t.plane.peers.primary(t.addrs[0])
-	return primary != nil && primary.last.dataHeard.get() > closed
+	return primary != nil && primary.last.dataHeard.Get() > closed
 }

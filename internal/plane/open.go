@@ -247,9 +247,9 @@ func (p *Plane) reportStray(h wire.Header, b []byte, from *Path, now mono.Time) 
 // mayReport keeps an index's EventUnknownIndex strayGap apart.
 func (p *Plane) mayReport(index wire.Index, now mono.Time) bool {
 	last := &p.strays[index%strayBuckets]
-	if now.Sub(last.get()) < strayGap {
+	if now.Sub(last.Get()) < strayGap {
 		return false
 	}
-	last.touch(now)
+	last.Touch(now)
 	return true
 }

@@ -129,7 +129,7 @@ type Plane struct {
 	pacers  pacers
 	streams hostStreams
 	early   early
-	strays  []instant // when EventUnknownIndex was last raised, by index
+	strays  []mono.Instant // when EventUnknownIndex was last raised, by index
 	drops   [NumDrops]atomic.Uint64
 	retired traffic // of tunnels since removed
 
@@ -145,7 +145,7 @@ func New(cfg Config) *Plane {
 	p.routes.Store(cfg.Routes)
 	p.epochs.current = &epoch{id: max(1, cfg.Epoch)}
 	p.peers.init()
-	p.strays = make([]instant, strayBuckets)
+	p.strays = make([]mono.Instant, strayBuckets)
 	p.own.out = p.NewOutbound(cfg.NewIO())
 	p.timers.in = p.NewInbound(cfg.NewIO())
 	p.timers.out = p.NewOutbound(p.timers.in.io)

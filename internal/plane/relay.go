@@ -23,7 +23,7 @@ type Relay struct {
 	// forwards says that we are the relay, and onward is then the other hop.
 	forwards atomic.Bool
 	onward   atomic.Pointer[Relay]
-	used     instant
+	used     mono.Instant
 	heard    atomic.Bool
 	handoff  atomic.Pointer[handoff]
 	// newest is the highest counter of the frames that have been passed on, and from is where that one came from.
@@ -108,7 +108,7 @@ const (
 // lastForm is that of an entry's frames. It changes when a Hello is heard, and no counter orders one form against the other.
 type lastForm struct {
 	form    atomic.Uint32
-	changed instant
+	changed mono.Instant
 }
 
 // overtaken takes a frame, and reports whether it may have been sent before the last change.
@@ -116,10 +116,10 @@ func (l *lastForm) overtaken(form uint32, now mono.Time) bool {
 	if l.form.Load() == form {
 		return false
 	}
-	if changed := l.changed.get(); changed != 0 && now.Sub(changed) < arrived {
+	if changed := l.changed.Get(); changed != 0 && now.Sub(changed) < arrived {
 		return true
 	}
-	l.changed.touch(now)
+	l.changed.Touch(now)
 	l.form.Store(form)
 	return false
 }
@@ -135,7 +135,7 @@ func (r *Relay) overtaken(d *datagram) bool {
 }
 
 // LastUsed returns when a frame was last sent or received.
-func (r *Relay) LastUsed() mono.Time { return r.used.get() }
+func (r *Relay) LastUsed() mono.Time { return r.used.Get() }
 
 // Heard reports whether a frame in Nebula's form has ever come through r for this host.
 func (r *Relay) Heard() bool { return r.heard.Load() }
@@ -154,7 +154,7 @@ func (r *Relay) sample(outbound bool, datagrams ...[]byte) {
 }
 
 // Framed returns when a relay frame in Nebula's form last left on t, or 0.
-func (t *Tunnel) Framed() mono.Time { return t.last.framed.get() }
+func (t *Tunnel) Framed() mono.Time { return t.last.framed.Get() }
 
 // readFrame adds to an EventUnknownIndex what its frame holds, and reports whether that is a handshake or data of Nebula's kind.
 func (e *Event) readFrame(framed []byte) bool {
@@ -217,13 +217,13 @@ func (w *writer) frameAsNebula(r *Relay, remote wire.Index, path *Path, datagram
 		w.sealBehind(c, append(h.Append(c.Extend(len(d)+wire.Overhead)), d...), nil)
 		hop.peer.frames.noteLength(len(d))
 	}
-	hop.last.framed.touch(now)
+	hop.last.framed.Touch(now)
 	w.submitFrames(r, c, now)
 }
 
 func (w *writer) submitFrames(r *Relay, c *sendBatch, now mono.Time) {
 	s := c.leg
-	if r.used.touch(now); r.forwards.Load() {
+	if r.used.Touch(now); r.forwards.Load() {
 		s.lane.noteSent(c, now)
 	} else {
 		s.lane.tunnel.countSent(&s.lane.ownFrames, c, now)

@@ -29,9 +29,9 @@ const (
 type innerTunnel struct {
 	index  atomic.Uint32
 	origin atomic.Uint32
-	data   instant
+	data   mono.Instant
 	// called is when a message 1 was first passed on, or 0 once it has been answered.
-	called instant
+	called mono.Instant
 	// yield is what YieldCalls was given.
 	yield atomic.Int64
 }
@@ -49,7 +49,7 @@ type Inner struct {
 // Inner is for a forwarder's entry with a Nebula at either end.
 func (r *Relay) Inner() Inner {
 	i := &r.inner
-	return Inner{Index: wire.Index(i.index.Load()), Called: innerOrigin(i.origin.Load()) == originCalled, Data: i.data.get()}
+	return Inner{Index: wire.Index(i.index.Load()), Called: innerOrigin(i.origin.Load()) == originCalled, Data: i.data.Get()}
 }
 
 // SetInner is for an entry that takes another's place, or whose tunnel has ended.
@@ -60,7 +60,7 @@ func (r *Relay) SetInner(to Inner) {
 	}
 	r.inner.index.Store(uint32(to.Index))
 	r.inner.origin.Store(uint32(origin))
-	r.inner.data.Store(int64(to.Data))
+	r.inner.data.Set(to.Data)
 }
 
 // YieldCalls has r drop a message 1 while one in the opposite direction is unanswered, and younger than wait. Its sender will repeat it.
@@ -75,10 +75,10 @@ func (i *innerTunnel) passes(framed []byte, back *innerTunnel, now mono.Time) bo
 		return i.passesCall(back, now)
 	case h.Type == wire.TypeHandshake:
 		i.origin.Store(uint32(originUnknown))
-		back.called.Store(0)
+		back.called.Set(0)
 	default:
 		if h.Type == wire.TypeData {
-			i.data.touch(now)
+			i.data.Touch(now)
 		}
 		if i.index.Load() != uint32(h.Index) {
 			i.index.Store(uint32(h.Index))
@@ -92,12 +92,12 @@ func (i *innerTunnel) passes(framed []byte, back *innerTunnel, now mono.Time) bo
 
 // passesCall notes its own call before it looks for the other, so that two threads cannot both pass theirs.
 func (i *innerTunnel) passesCall(back *innerTunnel, now mono.Time) bool {
-	before := i.called.get()
+	before := i.called.Get()
 	if before == 0 || now.Sub(before) >= callTime {
-		i.called.Store(int64(now))
+		i.called.Set(now)
 	}
-	if other, wait := back.called.get(), time.Duration(i.yield.Load()); wait > 0 && other != 0 && now.Sub(other) < wait {
-		i.called.Store(int64(before))
+	if other, wait := back.called.Get(), time.Duration(i.yield.Load()); wait > 0 && other != 0 && now.Sub(other) < wait {
+		i.called.Set(before)
 		return false
 	}
 	i.origin.Store(uint32(originCalling))

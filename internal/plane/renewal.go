@@ -14,7 +14,7 @@ const stillAnswers = 700 * time.Millisecond
 func (f *flow) awaitsLanes(next *Tunnel, now mono.Time) bool {
 	old := f.tunnel
 	return old != nil && old.peer == next.peer && old.valid() && f.leg.lane.number != 0 && !f.leg.retired.Load() &&
-		next.Laneway() && !next.PeerRestartedSince(old) && now.Sub(old.last.heard.get()) < stillAnswers && !next.placer.Usable(f.leg.lane.number)
+		next.Laneway() && !next.PeerRestartedSince(old) && now.Sub(old.last.heard.Get()) < stillAnswers && !next.placer.Usable(f.leg.lane.number)
 }
 
 // PeerRestartedSince reports whether t is known to lead to another run of the peer than old. A responder's tunnel

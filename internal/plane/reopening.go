@@ -38,7 +38,7 @@ type shutWindows struct {
 	updates map[packet.Flow]*windowUpdate
 	listed  bool // in holdTimers
 	// due is when to look at them again. It may be read with no lock.
-	due instant
+	due mono.Instant
 }
 
 type shutWindow struct {
@@ -93,8 +93,8 @@ func (o *Outbound) holdsUpdate(q *Ingress, raw []byte, now mono.Time) bool {
 			s.note(info.Flow, last, now)
 			s.updates[info.Flow] = &windowUpdate{reads: [][]byte{bytes.Clone(raw)}, seq: a.Seq, peer: via, read: now}
 			o.plane.timers.updates.Add(q, &s.listed)
-			s.due.Store(int64(now.Add(minUpdateCheck)))
-			o.plane.cfg.Alarm(s.due.get())
+			s.due.Set(now.Add(minUpdateCheck))
+			o.plane.cfg.Alarm(s.due.Get())
 			return true
 		}
 		fallthrough
@@ -129,7 +129,7 @@ func (o *Outbound) admitUpdate(q *Ingress, flow packet.Flow, now mono.Time) {
 // releaseUpdates sends the updates whose peers have been heard, or else all, and returns when it is next due.
 func (o *Outbound) releaseUpdates(all bool, now mono.Time) mono.Time {
 	return o.plane.timers.updates.Expire(func(q *Ingress) mono.Time {
-		if due := q.shut.due.get(); due > now && !all {
+		if due := q.shut.due.Get(); due > now && !all {
 			return due
 		}
 		o.lock(q)
@@ -145,7 +145,7 @@ func (o *Outbound) releaseUpdates(all bool, now mono.Time) mono.Time {
 			}
 		}
 		q.shut.listed = due != mono.Never
-		q.shut.due.Store(int64(due))
+		q.shut.due.Set(due)
 		o.Stamp()
 		o.Flush(now)
 		return due
@@ -165,7 +165,7 @@ func (p *Plane) reaches(u *windowUpdate, q *Ingress, now mono.Time) bool {
 	cleared := t.cleared.Load()
 	answered := u.tested == t && cleared != u.cleared
 	switch {
-	case t.last.heard.get() > u.caughtUp && (answered || !t.Suspect()):
+	case t.last.heard.Get() > u.caughtUp && (answered || !t.Suspect()):
 		return true
 	case now.Sub(u.caughtUp) < updateQuiet:
 	case (u.tested != t || answered) && p.notify(Event{Kind: EventUnheard, Tunnel: t}):

@@ -28,7 +28,7 @@ type sender struct {
 
 	retired atomic.Bool
 	drain   atomic.Uint32 // the wire.Wait of flows that leave
-	awaited instant       // until when they wait for longer; see Lane.AwaitUntil
+	awaited mono.Instant  // until when they wait for longer; see Lane.AwaitUntil
 
 	next, bytes atomic.Uint64
 	window      atomic.Pointer[legWindow] // nil until it has had a stream
@@ -62,7 +62,7 @@ func (s *sender) retire(drain time.Duration) {
 
 // wait returns how long the receiver should wait for s, if a flow that last sent at one time leaves it now.
 func (s *sender) wait(last, now mono.Time) wire.Wait {
-	wait, awaited := wire.Wait(s.drain.Load()), s.awaited.get()
+	wait, awaited := wire.Wait(s.drain.Load()), s.awaited.Get()
 	if left := awaited.Sub(now); left > wait.Duration() {
 		wait = max(wait, wire.WaitFor(left/2)) // the longest that ends in time
 	}
@@ -125,7 +125,7 @@ func (w *writer) begin(s *sender, n int, path *Path) *sendBatch {
 func (w *writer) submit(s *sender, c *sendBatch, now mono.Time) {
 	c.SealQueued()
 	s.bytes.Add(uint64(len(c.Data)))
-	s.lane.tunnel.last.spoke.touch(now)
+	s.lane.tunnel.last.spoke.Touch(now)
 	w.now = now
 	if len(c.Data) > batchBytes { // another thread sends a shorter one from a cold cache in less time than the wait takes
 		w.spinUntil(func() bool { return s.line.Due(c.first) })
@@ -236,6 +236,6 @@ func (l *Lane) noteSent(c *sendBatch, now mono.Time) { l.tunnel.countSent(&l.tra
 func (t *Tunnel) countSent(in *traffic, c *sendBatch, now mono.Time) {
 	in.txPackets.Add(uint64(c.count))
 	in.txBytes.Add(uint64(len(c.Data)))
-	t.last.dataSpoke.follow(&t.last.dataHeard, now)
+	t.last.dataSpoke.Follow(&t.last.dataHeard, now) // since data that was heard after ours passes for its answer
 	t.noteActive(now)
 }

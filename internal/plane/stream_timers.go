@@ -19,7 +19,7 @@ type hostStreams struct {
 
 // dueTime is an item's place in a dueList. It changes under the item's lock.
 type dueTime struct {
-	at     instant
+	at     mono.Instant
 	listed bool
 }
 
@@ -27,7 +27,7 @@ type dueTime struct {
 type dueList[T any] struct{ turn.Waitlist[T] }
 
 func (l *dueList[T]) set(item T, t *dueTime, at mono.Time, alarm func(mono.Time)) {
-	if t.at.Store(int64(at)); at != mono.Never {
+	if t.at.Set(at); at != mono.Never {
 		l.Add(item, &t.listed)
 		alarm(at)
 	}
@@ -35,13 +35,13 @@ func (l *dueList[T]) set(item T, t *dueTime, at mono.Time, alarm func(mono.Time)
 
 // expire is one visit of Waitlist.Expire. It calls act, which sets t anew, with the item's lock held.
 func (t *dueTime) expire(lock *sync.Mutex, now mono.Time, act func()) mono.Time {
-	if at := t.at.get(); at > now && at != mono.Never {
+	if at := t.at.Get(); at > now && at != mono.Never {
 		return at
 	}
 	lock.Lock()
 	defer lock.Unlock()
 	act()
-	at := t.at.get()
+	at := t.at.Get()
 	t.listed = at != mono.Never
 	return at
 }

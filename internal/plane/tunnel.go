@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"laneway/internal/firewall"
 	"laneway/internal/index"
@@ -99,15 +98,15 @@ type nebulaSession struct {
 	intake                 intake
 	unproved               bool // see SetUnproved; it belongs to the control goroutine
 	// takenUp is when the peer was first known to have it.
-	takenUp instant
+	takenUp mono.Instant
 	proof   returnProof
 }
 
 // lastTraffic has the times of Activity, and that of Framed.
-type lastTraffic struct{ heard, spoke, dataHeard, dataSpoke, framed instant }
+type lastTraffic struct{ heard, spoke, dataHeard, dataSpoke, framed mono.Instant }
 
 // lastEvents spaces out the events that any datagram could raise.
-type lastEvents struct{ roamed, overtaken, returned instant }
+type lastEvents struct{ roamed, overtaken, returned mono.Instant }
 
 // formerLanes is what is left of a tunnel's closed lanes.
 type formerLanes struct {
@@ -115,25 +114,6 @@ type formerLanes struct {
 	lanes []*Lane
 	// traffic and ownFrames sum those of all.
 	traffic, ownFrames traffic
-}
-
-// instant is a time that many threads keep fresh without all writing it.
-type instant struct{ atomic.Int64 }
-
-func (i *instant) get() mono.Time { return mono.Time(i.Load()) }
-
-func (i *instant) touch(now mono.Time) {
-	if now.Sub(i.get()) >= time.Millisecond {
-		i.Store(int64(now))
-	}
-}
-
-// follow is touch, but never leaves i before other, since data that was heard after ours passes for its answer.
-func (i *instant) follow(other *instant, now mono.Time) {
-	if last := i.get(); last < other.get() && last < now {
-		i.Store(int64(now))
-	}
-	i.touch(now)
 }
 
 // AddTunnel installs a tunnel. It receives at once, and sends data once it is primary.
@@ -155,7 +135,7 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	t.path.Store(new(spec.Path))
 	t.Sleep()
 	if spec.Initiator {
-		t.nebula.takenUp.touch(now)
+		t.nebula.takenUp.Touch(now)
 	}
 	t.base = &Lane{tunnel: t, local: spec.LocalIndex, remote: spec.RemoteIndex}
 	t.nebula.tx = newSender(t.base, func() secret { return t.nebula.send }, wire.FirstCounter, nebulaLimit)
@@ -237,7 +217,7 @@ func (t *Tunnel) confirm(d *datagram) bool {
 	if t.offer != nil && (d.Type == wire.TypeLaneData || d.Reserved&wire.FlagLaneway != 0) {
 		t.laneway.Store(true)
 	}
-	t.nebula.takenUp.CompareAndSwap(0, int64(d.stamp))
+	t.nebula.takenUp.CompareAndSwap(0, d.stamp)
 	t.confirmed.Store(t.plane.notify(Event{Kind: EventConfirmed, Tunnel: t, Header: d.Header, From: d.from}))
 	return t.confirmed.Load()
 }
@@ -287,7 +267,7 @@ type Activity struct {
 
 // Activity may be called from any goroutine.
 func (t *Tunnel) Activity() Activity {
-	a := Activity{Heard: t.last.heard.get(), Spoke: t.last.spoke.get(), DataHeard: t.last.dataHeard.get(), DataSpoke: t.last.dataSpoke.get()}
+	a := Activity{Heard: t.last.heard.Get(), Spoke: t.last.spoke.Get(), DataHeard: t.last.dataHeard.Get(), DataSpoke: t.last.dataSpoke.Get()}
 	a.Traffic = t.inTotals()
 	t.former.ownFrames.addTo(&a.Traffic)
 	t.base.ownFrames.addTo(&a.Traffic)

@@ -28,11 +28,11 @@ type validation struct {
 }
 
 // WatchPauses begins the search for pauses. From then on, Sweep must be called well within each minPause.
-func (p *Plane) WatchPauses(now mono.Time) { p.peers.running.Store(int64(max(1, now))) }
+func (p *Plane) WatchPauses(now mono.Time) { p.peers.running.Set(max(1, now)) }
 
 // noticePause precedes any sending of data, and invalidates every tunnel if this process has been stopped.
 func (d *directory) noticePause(now mono.Time) {
-	if last := d.running.get(); last != 0 && now.Sub(last) >= runningGap {
+	if last := d.running.Get(); last != 0 && now.Sub(last) >= runningGap {
 		d.markRunning(now)
 	}
 }
@@ -40,11 +40,11 @@ func (d *directory) noticePause(now mono.Time) {
 func (d *directory) markRunning(now mono.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if last := d.running.get(); now.Sub(last) >= minPause {
+	if last := d.running.Get(); now.Sub(last) >= minPause {
 		d.paused.Add(int64(now.Sub(last)))
 		d.version.Add(1)
 	}
-	d.running.touch(now)
+	d.running.Touch(now)
 }
 
 func (t *Tunnel) valid() bool { return !t.validation.invalidated.Load() && t.Paused() == 0 }
