@@ -51,6 +51,8 @@ type Host struct {
 	ControlTime time.Duration
 	// Clock is what its daemon reads.
 	Clock Clock
+	// Sends counts the GSO batches that its daemons have sent.
+	Sends int
 
 	world *World
 	nat   nat

@@ -36,16 +36,34 @@ const (
 type Site struct {
 	// Spine, if set, has a second queue on each link, of the same rate, in which all that is sent to this site waits.
 	Spine *Site
+	// Trunks, where it has an entry, replaces the site's own queues for all that is sent to another site.
+	Trunks map[*Site]*Trunk
 
 	queues []queue
+	// links, if set, replaces the network's.
+	links []Link
+}
+
+// Trunk is one direction between two sites, with links and queues of its own.
+type Trunk struct{ Site }
+
+// NewTrunk returns one on as many links as the network has. They may change during a run.
+func NewTrunk(links []Link) *Trunk { return &Trunk{Site{links: links}} }
+
+// toward returns the queues that lead to another site.
+func (s *Site) toward(to *Site) *Site {
+	if t := s.Trunks[to]; t != nil {
+		return &t.Site
+	}
+	return s
 }
 
 // Usage counts what a site has offered to one link.
 type Usage struct {
 	// Carried and Dropped are bytes, by whether the queue had room.
 	Carried, Dropped int
-	// Control is the bytes of the daemons' datagrams that are not of a data type.
-	Control int
+	// Control is the bytes of the daemons' datagrams that are not of a data type, and Messages their number.
+	Control, Messages int
 }
 
 type queue struct {
@@ -72,6 +90,9 @@ func (s *Site) Backlog(link int, now mono.Time) time.Duration {
 // cross offers size bytes to a link, and returns when each copy arrives. The result is good until the next call.
 func (n *Network) cross(from *Site, link, size int) []mono.Time {
 	l, q, now := &n.Links[link], from.queue(link), n.world.now
+	if from.links != nil {
+		l = &from.links[link]
+	}
 	if l.Dead || n.chance(l.Loss) {
 		return nil
 	}
@@ -148,7 +169,7 @@ func (r Route) link(n *Network, from, to netip.AddrPort) int {
 // sendDirect sends an IP packet of size bytes with no tunnel.
 func (h *Host) sendDirect(in *inner, to *Host, link, size int) {
 	n := h.world.Net
-	for _, at := range n.cross(h.Site, link, size+EthernetLen) {
+	for _, at := range n.cross(h.Site.toward(to.Site), link, size+EthernetLen) {
 		n.fly(at, hop{to.Site.Spine, link, size + EthernetLen}).inner = *in
 	}
 }

@@ -103,12 +103,13 @@ func (n *Network) Send(d Datagram) {
 	if from != nil {
 		site = from.Site
 	}
-	if h, err := wire.ParseHeader(d.Data); err != nil || h.Type != wire.TypeData && h.Type != wire.TypeLaneData {
-		site.queue(n.last).Control += size
-	}
 	to, next := n.byAddr[d.To.Addr()], hop{link: n.last, size: size}
 	if to != nil {
-		next.spine = to.Site.Spine
+		site, next.spine = site.toward(to.Site), to.Site.Spine
+	}
+	if h, err := wire.ParseHeader(d.Data); err != nil || h.Type != wire.TypeData && h.Type != wire.TypeLaneData {
+		site.queue(n.last).Control += size
+		site.queue(n.last).Messages++
 	}
 	far := distance(from, to)
 	for _, at := range n.cross(site, n.last, size) {

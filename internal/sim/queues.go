@@ -122,6 +122,7 @@ func (p *process) Read(buf []byte) (int, error) {
 
 // Send implements plane.IO.
 func (p *process) Send(path plane.Path, batches []plane.GSOBatch) (dropped int) {
+	p.host.Sends += len(batches)
 	for _, batch := range batches {
 		for datagram := range slices.Chunk(batch.Data, batch.Segment) {
 			p.send(p.ports[path.Port], path.Addr, batch.TOS>>2, datagram)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -25,6 +26,8 @@ type TransferOptions struct {
 	Route     Route
 	// Done, if set, is called once everything has been read.
 	Done func()
+	// Segment, if set, is the length of each, for a connection of small messages.
+	Segment int
 }
 
 // Transfer is a TCP connection that sends one way. Every byte that leaves a tunnel is checked.
@@ -33,7 +36,10 @@ type Transfer struct {
 	Sender   *tcp.Sender
 	Receiver *tcp.Receiver
 
-	done        func()
+	done func()
+	// written calls onRead when that many bytes have been read.
+	written     int64
+	onRead      func()
 	id, mss     int
 	client, far socket
 	read        int64
@@ -69,6 +75,7 @@ func (w *World) AddTransfer(from, to *Host, o TransferOptions) *Transfer {
 	if t.mss = from.Config.Tun.MTU - tcp.HeaderLen; o.Route.Direct {
 		t.mss = underlayMTU - o.Route.Overhead - tcp.HeaderLen
 	}
+	t.mss = cmp.Or(o.Segment, t.mss)
 	if o.Size == 0 {
 		o.Size = tcp.Endless
 	}
@@ -81,6 +88,22 @@ func (w *World) AddTransfer(from, to *Host, o TransferOptions) *Transfer {
 	}
 	t.client.wakeBy(w.now)
 	return t
+}
+
+// Connect opens a lasting connection, which sends only what it is given by Write.
+func (w *World) Connect(from, to *Host, o TransferOptions) *Transfer {
+	t := w.AddTransfer(from, to, o)
+	t.Sender.Offer(0)
+	return t
+}
+
+// Write sends more on a connection from Connect, and calls onRead once that has been read.
+// Only whole segments leave, so the last may carry the first bytes of the next Write.
+func (t *Transfer) Write(bytes int64, onRead func()) {
+	now := t.From.world.now
+	t.written, t.onRead, t.readAt = t.written+bytes, onRead, now
+	t.Sender.Offer(t.written)
+	t.client.wakeBy(now)
 }
 
 // bbrMinRTT answers as a kernel would, for the first transferPorts transfers.
@@ -111,6 +134,10 @@ func (t *Transfer) noteProgress(now mono.Time) {
 	read := t.Receiver.Read()
 	if read > t.read {
 		t.read, t.readAt, t.stall = read, now, max(t.stall, now.Sub(t.readAt))
+	}
+	if onRead := t.onRead; onRead != nil && read >= t.written {
+		t.onRead = nil
+		onRead()
 	}
 	if done := t.done; done != nil && t.Receiver.Done() {
 		t.done = nil

@@ -38,6 +38,8 @@ type Sender struct {
 	recoverAt int
 	// written is how many segments the application has put in the send buffer.
 	written int
+	// offered is how many it has to give, so far.
+	offered int
 	board   scoreboard
 	rtt     estimator
 
@@ -61,7 +63,7 @@ type Sender struct {
 
 // NewSender returns a Sender of size bytes, at least one, whose first Poll sends the SYN.
 func NewSender(algorithm Algorithm, mss int, size int64, seed uint64, emit func(Segment)) *Sender {
-	s := &Sender{mss: mss, size: size, emit: emit, cwnd: initialWindow, paced: algorithm == BBR}
+	s := &Sender{mss: mss, size: size, emit: emit, offered: math.MaxInt, cwnd: initialWindow, paced: algorithm == BBR}
 	s.board.init(&s.rtt)
 	if s.control = newCubic(s); algorithm == BBR {
 		s.control = newBBR(s, rand.New(rand.NewPCG(seed, 0)))
@@ -74,6 +76,9 @@ func (s *Sender) Close() {
 	s.size = min(s.size, int64(s.board.next+1)*int64(s.mss))
 	s.written = min(s.written, s.segments())
 }
+
+// Offer makes the Sender wait for its application, which has so many bytes to give in all, rounded up to whole segments.
+func (s *Sender) Offer(bytes int64) { s.offered = int((bytes + int64(s.mss) - 1) / int64(s.mss)) }
 
 // Size is the length of the transfer.
 func (s *Sender) Size() int64 { return s.size }
@@ -208,7 +213,7 @@ func (s *Sender) Unreachable(seq int64) {
 func (s *Sender) transmit(now mono.Time) mono.Time {
 	// Linux wakes a blocked writer when a third of the buffer is free.
 	if buffer := SendBuffer / s.mss; s.written-s.board.first <= buffer*2/3 {
-		s.written = min(s.board.first+buffer, s.segments())
+		s.written = min(s.board.first+buffer, s.segments(), s.offered)
 	}
 	for {
 		room := s.cwnd - s.board.inFlight()
