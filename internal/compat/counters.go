@@ -152,9 +152,9 @@ func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 		g.struck, g.carried, g.dormant = now, v.Datagrams, false
 	}
 	if g.back.State(now) == path.Failed && !g.vetting.underWay() {
-		g.back.Fail(path.Narrow, now) // narrowBack compares the two times
+		g.back.Fail(path.Narrow, now) // age reads the time
 		g.back.Reset()
-		w.current.Fail(path.Narrow, now)
+		w.current.FailWayBack(now)
 	}
 }
 

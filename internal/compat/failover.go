@@ -156,11 +156,7 @@ func (w *Monitor) failed(why path.Fault, now mono.Time) bool {
 }
 
 // narrowBack reports whether the path in use has failed for the peer's long datagrams, rather than for ours.
-func (w *Monitor) narrowBack(now mono.Time) bool {
-	_, there := w.current.Fault()
-	_, back := w.gaps.back.Fault()
-	return w.failed(path.Narrow, now) && there == back
-}
+func (w *Monitor) narrowBack(now mono.Time) bool { return w.current.NarrowBack(now) }
 
 func (w *Monitor) backOffNarrow(now mono.Time) {
 	w.failover.narrow.Forgive(memory, now)

@@ -42,6 +42,15 @@ const (
 	Lossy  Fault = "the path lost too many packets"
 )
 
+// evidence is whose datagrams a verdict rests on.
+type evidence uint8
+
+const (
+	ourDatagrams evidence = iota
+	// peersDatagrams is for a peer that sends back only by the way that it is sent to. A probe's answer is short, so none disproves it.
+	peersDatagrams
+)
+
 // Path is one direction of a local address and port and a remote address and port.
 type Path struct {
 	Route underlay.Path
@@ -79,6 +88,7 @@ type Path struct {
 	mayBeLossy bool
 
 	fault    Fault
+	evidence evidence // of the last fault
 	failed   mono.Time
 	holdDown Backoff
 	// sameOutage says that it has been silent through one hold-down and into this one.
@@ -247,7 +257,7 @@ func (p *Path) answer(probe *Probe, rtt time.Duration, tolerance float64) {
 // that had been taken for lost, or it is of full size, and was on its way as the path was called narrow.
 func (p *Path) disprovedBy(probe *Probe) bool {
 	if p.fault == Narrow {
-		return probe.Long && probe.Sent <= p.failed
+		return p.evidence == ourDatagrams && probe.Long && probe.Sent <= p.failed
 	}
 	return probe.lost && probe.Sent <= p.failed
 }
@@ -336,5 +346,16 @@ func (p *Path) Fail(why Fault, now mono.Time) {
 	p.sameOutage = why == Silent && p.fault == Silent && p.Answered < p.failed && !p.InUse
 	p.holdDown.Forgive(2*maxHoldDown, now)
 	p.holdDown.Fail(nil, firstHoldDown, maxHoldDown, now)
-	p.state, p.fault, p.failed, p.Validated = Failed, why, now, 0
+	p.state, p.fault, p.evidence, p.failed, p.Validated = Failed, why, ourDatagrams, now, 0
+}
+
+// FailWayBack fails the path as Narrow for the peer's long datagrams, though it may pass ours.
+func (p *Path) FailWayBack(now mono.Time) {
+	p.Fail(Narrow, now)
+	p.evidence = peersDatagrams
+}
+
+// NarrowBack reports whether the path is held down by FailWayBack.
+func (p *Path) NarrowBack(now mono.Time) bool {
+	return p.State(now) == Failed && p.fault == Narrow && p.evidence == peersDatagrams
 }

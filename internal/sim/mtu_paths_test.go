@@ -178,6 +178,23 @@ func TestNebulaLeavesAPathThatNarrowsBesideShorterPackets(t *testing.T) {
 	})
 }
 
+// On a long path our own full-size probes are still on their way at the verdict. Their short answers say nothing of the way back.
+func TestNebulaLeavesANarrowWayBackWhateverTheRoundTrip(t *testing.T) {
+	for _, delay := range []time.Duration{20 * ms, 50 * ms, 60 * ms, 75 * ms, 100 * ms} {
+		t.Run(delay.String(), func(t *testing.T) {
+			withPair(t, true, func(s scene, a, b *sim.Host) {
+				s.Net.SetAll(sim.Link{Delay: delay})
+				s.introduce(a, b)
+				flows := []*sim.Flow{s.AddFlow(b, a, 5*ms, 1200), s.AddFlow(b, a, 4*ms, 200)}
+				s.run(4*second + s.upTo(second))
+				s.Net.Tap = func(d sim.Datagram) bool { return d.To != a.Listen() || len(d.Data) < 1100 }
+				s.run(2 * promise)
+				s.stallsAtMost(promise, flows)
+			})
+		})
+	}
+}
+
 // overdueOnAPathThatWasNarrow begins a flow of long datagrams from a Nebula, beside a stream that its path passes.
 func (s scene) overdueOnAPathThatWasNarrow(ours, nebula *sim.Host, begin func() *sim.Flow) error {
 	s.Net.Tap = func(d sim.Datagram) bool { return d.To != ours.Listen() || len(d.Data) < 1100 }
