@@ -70,7 +70,8 @@ func (g *greeting) deadline() mono.Time {
 // heard takes the peer's Hello, and reports whether it is news.
 func (g *greeting) heard(msg *wire.Hello) bool {
 	g.acked = max(g.acked, min(msg.Heard, g.own.Serial))
-	if msg.Serial <= g.peer.Serial {
+	// A predecessor that knew no tails has handed the latest over without its own.
+	if msg.Serial < g.peer.Serial || msg.Serial == g.peer.Serial && msg.Tail == g.peer.Tail {
 		return false
 	}
 	g.peer = *msg

@@ -19,9 +19,9 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session, now mono.Time) {
 		return
 	}
 	g := k.greeting
-	// A successor that cannot read streams or frames cannot see their offers either, so they are withdrawn here. One that can makes them again before it sends a Hello.
+	// A successor that cannot read streams, frames or a tail cannot see their offers either, so they are withdrawn here. One that can makes them again before it sends a Hello.
 	plain := g.own
-	plain.Streams, plain.Frames, plain.Reflection = false, false, wire.Reflection{}
+	plain.Streams, plain.Frames, plain.Reflection, plain.Tail = false, false, wire.Reflection{}, wire.Tail{}
 	g.declare(plain)
 	s.Agreement = &handover.Agreement{
 		Own: g.own.Append(nil), Peer: g.peer.Append(nil), Acked: g.acked, WantedSince: g.wantedSince,

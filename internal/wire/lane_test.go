@@ -31,6 +31,9 @@ var laneMessages = map[string]LaneMessage{
 	"010000000300000002800040109200000000000000000000" + "00000000000000000000ffff0a000001109202": &Hello{
 		Serial: 3, Heard: 2, Lanes: 64, Port: 4242, Reflection: Reflection{netip.MustParseAddrPort("10.0.0.1:4242"), ChangesPorts},
 	},
+	"010000000300000002400040109200000000000000000000" + "07" + "08ac02" + "12026162": &Hello{
+		Serial: 3, Heard: 2, Lanes: 64, Port: 4242, Tail: Tail{}.WithNumber(1, 300).WithBytes(2, []byte("ab")),
+	},
 	"0c010f02ee48ee49": &OpenPaths{Urgent: true, Pool: 15, Ports: []uint16{61000, 61001}},
 	"0d030280" + "00000000000000000000ffff0a2a0002" + "0103" + "00000000000000000000ffff0a0000011092": &Rendezvous{
 		Step: StepScanned, Need: NeedTunnel, Ports: 128, Peer: netip.MustParseAddr("10.42.0.2"),

@@ -52,13 +52,15 @@ type Hello struct {
 	// Frames offers to take PayloadFrame, and to have lanes while the tunnel is relayed.
 	Frames bool
 	Reflection
+	// Tail has every later field.
+	Tail Tail
 }
 
 // Equal reports whether two say the same.
 func (m *Hello) Equal(o *Hello) bool {
 	return m.Serial == o.Serial && m.Heard == o.Heard && m.Ask == o.Ask && m.Want == o.Want && m.Lanes == o.Lanes && m.Port == o.Port &&
 		m.Skip == o.Skip && m.MaySkip == o.MaySkip && m.Opened == o.Opened && m.Closed == o.Closed && m.Version == o.Version &&
-		m.Streams == o.Streams && m.Frames == o.Frames && m.Reflection == o.Reflection && slices.Equal(m.Addresses, o.Addresses) && slices.Equal(m.SearchPorts, o.SearchPorts)
+		m.Streams == o.Streams && m.Frames == o.Frames && m.Reflection == o.Reflection && m.Tail == o.Tail && slices.Equal(m.Addresses, o.Addresses) && slices.Equal(m.SearchPorts, o.SearchPorts)
 }
 
 // MaxVersionLen bounds Hello.Version.
@@ -177,13 +179,13 @@ func (m *Summary) Append(b []byte) []byte {
 func (m *Hello) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint32(append(b, kindHello), m.Serial)
 	b = binary.BigEndian.AppendUint32(b, m.Heard)
-	b = binary.BigEndian.AppendUint16(append(b, flag(m.Ask)|flag(m.Skip)<<1|flag(m.MaySkip)<<2|flag(len(m.SearchPorts) > 0)<<3|flag(m.Streams)<<4|flag(m.Frames)<<5|flag(m.Seen.IsValid())<<7, m.Want, m.Lanes), m.Port)
+	b = binary.BigEndian.AppendUint16(append(b, flag(m.Ask)|flag(m.Skip)<<1|flag(m.MaySkip)<<2|flag(len(m.SearchPorts) > 0)<<3|flag(m.Streams)<<4|flag(m.Frames)<<5|flag(m.Tail != Tail{})<<6|flag(m.Seen.IsValid())<<7, m.Want, m.Lanes), m.Port)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, m.Opened), m.Closed)
 	b = appendAddresses(append(append(b, uint8(len(m.Version))), m.Version...), m.Addresses)
 	if len(m.SearchPorts) > 0 {
 		b = appendPorts(b, m.SearchPorts)
 	}
-	return m.appendReflection(b)
+	return m.Tail.appendTo(m.appendReflection(b))
 }
 
 // Append adds the message to b.
@@ -245,7 +247,7 @@ func ParseLaneMessage(b []byte) (LaneMessage, error) {
 	switch c.u8() {
 	case kindHello:
 		serial, heard, flags := c.u32(), c.u32(), c.u8()
-		h := &Hello{serial, heard, flags&1 != 0, flags&2 != 0, flags&4 != 0, min(c.u8(), MaxLanes), min(c.u8(), MaxLanes), c.u16(), c.u32(), c.u32(), "", nil, nil, flags&16 != 0, flags&32 != 0, Reflection{}}
+		h := &Hello{serial, heard, flags&1 != 0, flags&2 != 0, flags&4 != 0, min(c.u8(), MaxLanes), min(c.u8(), MaxLanes), c.u16(), c.u32(), c.u32(), "", nil, nil, flags&16 != 0, flags&32 != 0, Reflection{}, Tail{}}
 		h.Version = string(c.take(int(min(c.u8(), MaxVersionLen))))
 		h.Addresses = c.addresses()
 		if flags&8 != 0 {
@@ -253,6 +255,9 @@ func ParseLaneMessage(b []byte) (LaneMessage, error) {
 		}
 		if flags&128 != 0 {
 			h.Reflection = c.reflection()
+		}
+		if flags&64 != 0 {
+			h.Tail = c.tail()
 		}
 		m = h
 	case kindProbe:
