@@ -106,9 +106,12 @@ func (a *authority) putProgress(tx *store.Tx, host string, p progress) error {
 
 // besideDatabase reports whether a lighthouse that calls from an address is on the database's machine.
 func (a *authority) besideDatabase(tx *store.Tx, h *store.Host, from netip.Addr) (bool, error) {
-	server, err := tx.ServerAddr()
-	if err != nil || server.IsValid() && !a.IsOwn(server) {
-		return from == server, err
+	servers, err := tx.ServerAddrs()
+	if err != nil || slices.Contains(servers, from) {
+		return true, err
+	}
+	if len(servers) > 0 && !slices.ContainsFunc(servers, a.IsOwn) {
+		return false, nil
 	}
 	rules, err := tx.Rules()
 	if err != nil {

@@ -2,9 +2,7 @@ package store
 
 import (
 	"cmp"
-	"encoding/json"
 	"math"
-	"net/netip"
 	"slices"
 )
 
@@ -50,14 +48,14 @@ func (tx *Tx) PutLedger(l Ledger) error {
 	if old, err := tx.Ledger(l.Host); err != nil || old == l {
 		return err
 	}
-	body, err := json.Marshal(l)
+	body, err := encodeBody(l)
 	if err != nil {
 		return err
 	}
 	if err := tx.Nudge(); err != nil {
 		return err
 	}
-	return tx.exec(`INSERT INTO ledgers SELECT id, $2 FROM hosts WHERE id = $1 ON CONFLICT (host) DO UPDATE SET body = excluded.body`, l.Host, string(body))
+	return tx.exec(`INSERT INTO ledgers SELECT id, $2 FROM hosts WHERE id = $1 ON CONFLICT (host) DO UPDATE SET body = excluded.body`, l.Host, body)
 }
 
 // Keeper is a lighthouse with its ledger.
@@ -207,11 +205,4 @@ func (tx *Tx) KeepersWithout(serial uint64, s Successor) (names []string, err er
 func (tx *Tx) online(host string) (bool, error) {
 	r, err := tx.Report(host)
 	return r != nil && r.Online, err
-}
-
-// ServerAddr returns that of the database's machine, or the zero Addr if it is reached through no network.
-func (tx *Tx) ServerAddr() (netip.Addr, error) {
-	text, err := one[string](tx, tx.readAddr)
-	addr, _ := netip.ParseAddr(text)
-	return addr.Unmap(), err
 }

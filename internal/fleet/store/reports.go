@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/json"
 	"slices"
 	"strings"
 	"time"
@@ -79,11 +78,11 @@ func (tx *Tx) PutAuthority(a Authority) error {
 		return err
 	}
 	a.Seen = a.Seen.Add(skew)
-	body, err := json.Marshal(a)
+	body, err := encodeBody(a)
 	if err != nil {
 		return err
 	}
-	return tx.exec(`INSERT INTO authorities VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET body = excluded.body`, a.ID, string(body))
+	return tx.exec(`INSERT INTO authorities VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET body = excluded.body`, a.ID, body)
 }
 
 // DropAuthority forgets one.
@@ -141,7 +140,7 @@ func (tx *Tx) reports(now time.Time, query string, args ...any) (map[string]*Rep
 // PutReport stores a report, unless the host has been dropped or another authority has heard from it since.
 // One that is dated in the future comes from a clock that has been set back, and gives way.
 func (tx *Tx) PutReport(r *Report) error {
-	body, err := json.Marshal(r)
+	body, err := encodeBody(r)
 	if err != nil {
 		return err
 	}
@@ -152,5 +151,5 @@ func (tx *Tx) PutReport(r *Report) error {
 	return tx.exec(`INSERT INTO reports SELECT id, $2, $3 FROM hosts WHERE id = $1
 		ON CONFLICT (host) DO UPDATE SET seen_nanos = excluded.seen_nanos, body = excluded.body
 		WHERE reports.seen_nanos <= excluded.seen_nanos OR reports.seen_nanos > $4 OR reports.body LIKE $5`,
-		r.Host, r.Seen.Add(skew).UnixNano(), string(body), time.Now().Add(skew).UnixNano(), `%"authority":"`+r.Authority+`"%`)
+		r.Host, r.Seen.Add(skew).UnixNano(), body, time.Now().Add(skew).UnixNano(), `%"authority":"`+r.Authority+`"%`)
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -86,11 +85,11 @@ func (tx *Tx) EndWaivers(unseen []Row) error {
 }
 
 func (tx *Tx) putRound(r Round) error {
-	body, err := json.Marshal(r)
+	body, err := encodeBody(r)
 	if err != nil {
 		return err
 	}
-	return tx.exec(`UPDATE rounds SET nudges = nudges + 1, body = $1`, string(body))
+	return tx.exec(`UPDATE rounds SET nudges = nudges + 1, body = $1`, body)
 }
 
 // Nudge has each running authority write its row at once.

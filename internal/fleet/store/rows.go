@@ -38,11 +38,11 @@ func get[T any](tx *Tx, t table, id string) (*T, error) {
 
 // put writes a row, unless it is there already.
 func put[T any](tx *Tx, t table, id string, dropAt int64, value T) (changed bool, err error) {
-	body, err := json.Marshal(value)
+	body, err := encodeBody(value)
 	if err != nil {
 		return false, err
 	}
-	seq, err := one[int64](tx, `SELECT seq FROM `+string(t)+` WHERE id = $1 AND body = $2`, id, string(body))
+	seq, err := one[int64](tx, `SELECT seq FROM `+string(t)+` WHERE id = $1 AND body = $2`, id, body)
 	if tx.latestPut = max(tx.latestPut, seq); err != nil || seq != 0 {
 		return false, err
 	}
@@ -51,7 +51,7 @@ func put[T any](tx *Tx, t table, id string, dropAt int64, value T) (changed bool
 	}
 	tx.latestPut = tx.head
 	return true, tx.exec(`INSERT INTO `+string(t)+` VALUES ($1, $2, $3, $4)
-		ON CONFLICT (id) DO UPDATE SET seq = excluded.seq, drop_at = excluded.drop_at, body = excluded.body`, id, tx.head, dropAt, string(body))
+		ON CONFLICT (id) DO UPDATE SET seq = excluded.seq, drop_at = excluded.drop_at, body = excluded.body`, id, tx.head, dropAt, body)
 }
 
 // HostSeq returns the number of the latest change to a host.

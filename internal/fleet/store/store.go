@@ -4,26 +4,21 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"database/sql"
 	_ "embed"
 	"errors"
 	"fmt"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/stdlib"
 	"golang.org/x/sync/semaphore"
 )
 
 const (
 	maxReaders = 8
-	// connectTime is for each host of a URL with no connect_timeout. It leaves a caller the time to get past silent ones.
-	connectTime = 3 * time.Second
 	// statementTime bounds the wait for each answer, and so not a transaction that imports a large directory.
 	statementTime = 20 * time.Second
 )
@@ -43,11 +38,14 @@ type Store struct {
 	// readers have a queue of their own, so that a crowd of them keeps no connection from a writer.
 	readers *semaphore.Weighted
 	bare    atomic.Pointer[bareRow]
+	dialled atomic.Pointer[netip.Addr] // see openPostgres
 	dialect
 }
 
 // dialect holds the statements in which the two databases differ.
 type dialect struct {
+	// beginWrite comes before a writer takes its lock, unless it is empty.
+	beginWrite                       string
 	lockSchema, countHeads, readAddr string
 	// readHead also names the server's run and its copy of the table, either of which differs once the database has been replaced.
 	readHead, forUpdate string
@@ -64,25 +62,11 @@ var (
 		readAddr:   `SELECT ''`,
 		engine:     InSQLite,
 	}
-	postgres = dialect{
-		lockSchema: `SELECT pg_advisory_xact_lock(hashtext('laneway fleet'))`,
-		countHeads: `SELECT count(*) FROM pg_tables WHERE tablename = 'head' AND schemaname = current_schema()`,
-		readHead:   `SELECT seq, extract(epoch FROM pg_postmaster_start_time()) || ' ' || tableoid FROM head`,
-		forUpdate:  ` FOR UPDATE`,
-		readClock:  `SELECT clock_timestamp()`,
-		readAddr:   `SELECT coalesce(host(inet_server_addr()), '')`,
-		engine:     InPostgres,
-	}
 
 	reading = &sql.TxOptions{ReadOnly: true, Isolation: sql.LevelRepeatableRead}
 	// A writer must see what the one before it wrote while it waited, whatever the server's default is.
 	writing = &sql.TxOptions{Isolation: sql.LevelReadCommitted}
 )
-
-// IsPostgres reports whether a location is a PostgreSQL URL.
-func IsPostgres(location string) bool {
-	return strings.HasPrefix(location, "postgres://") || strings.HasPrefix(location, "postgresql://")
-}
 
 // Open connects to a PostgreSQL URL, or else opens an SQLite file. It creates the tables if there are none.
 func Open(ctx context.Context, location string) (_ *Store, err error) {
@@ -90,7 +74,7 @@ func Open(ctx context.Context, location string) (_ *Store, err error) {
 	name := location
 	if IsPostgres(location) {
 		name, s.dialect = "PostgreSQL", postgres // the URL may hold a password
-		s.db, err = openPostgres(location)
+		s.db, err = openPostgres(location, &s.dialled)
 	} else {
 		s.db, err = OpenSQLite(location)
 	}
@@ -99,27 +83,9 @@ func Open(ctx context.Context, location string) (_ *Store, err error) {
 	}
 	s.db.SetMaxIdleConns(maxReaders + 1)
 	if err := s.migrate(ctx); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", name, err), s.Close())
+		return nil, errors.Join(fmt.Errorf("%s: %w", name, explainTLS(err)), s.Close())
 	}
 	return s, nil
-}
-
-func openPostgres(url string) (*sql.DB, error) {
-	cfg, err := pgx.ParseConfig(url)
-	if err != nil {
-		return nil, err
-	}
-	// An authority that freezes or is cut off in a transaction must not keep the others from writing.
-	cfg.RuntimeParams["idle_in_transaction_session_timeout"] = "5s"
-	cfg.RuntimeParams["tcp_user_timeout"] = "5s"
-	cfg.ConnectTimeout = cmp.Or(cfg.ConnectTimeout, connectTime)
-	if cfg.ValidateConnect == nil { // with which pgx would settle for a standby
-		cfg.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
-	}
-	return stdlib.OpenDB(*cfg, stdlib.OptionAfterConnect(func(ctx context.Context, conn *pgx.Conn) error {
-		_, err := conn.Exec(ctx, `SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'`)
-		return err
-	})), nil
 }
 
 // migrate brings the database to the latest format. It waits for no writer if there is nothing to do.
@@ -217,7 +183,13 @@ func (s *Store) transact(ctx context.Context, options *sql.TxOptions, f func(*Tx
 		return failed(err)
 	}
 	defer tx.Rollback() //nolint:errcheck // it does nothing after a commit
-	if err := f(&Tx{ctx: ctx, sql: tx, silence: silence, dialect: &s.dialect, bare: &s.bare}); err != nil {
+	t := &Tx{ctx: ctx, sql: tx, silence: silence, dialect: &s.dialect, store: s}
+	if !options.ReadOnly && s.beginWrite != "" {
+		if err := t.exec(s.beginWrite); err != nil {
+			return err
+		}
+	}
+	if err := f(t); err != nil {
 		return err
 	}
 	committing = !options.ReadOnly

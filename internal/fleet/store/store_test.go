@@ -66,7 +66,7 @@ func TestPostgresAsOthersSetItUp(t *testing.T) {
 	})
 	t.Run("a commit waits for the disk", func(t *testing.T) {
 		s := openForTest(t, database("synchronous_commit = off"))
-		if got := must(Read(t.Context(), s, func(tx *Tx) (string, error) { return one[string](tx, "SHOW synchronous_commit") })); got != "on" {
+		if got := writersSetting(t, s, "synchronous_commit"); got != "on" {
 			t.Errorf("synchronous_commit is %s", got)
 		}
 	})

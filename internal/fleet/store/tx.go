@@ -4,9 +4,11 @@ import (
 	"context"
 	"database/sql"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
+	"unicode/utf16"
+	"unicode/utf8"
 )
 
 // Tx is a transaction. It is valid until the function that was given it returns.
@@ -16,9 +18,9 @@ type Tx struct {
 	head      int64
 	latestPut int64
 	*dialect
-	server string                   // see dialect.readHead
-	skew   *time.Duration           // see clockSkew
-	bare   *atomic.Pointer[bareRow] // the Store's
+	server string         // see dialect.readHead
+	skew   *time.Duration // see clockSkew
+	store  *Store
 	// silence ends the transaction, unless another statement begins in time.
 	silence *time.Timer
 }
@@ -120,4 +122,22 @@ func bodies[T any](tx *Tx, query string, args ...any) (values []*T, err error) {
 		return json.Unmarshal(body, values[len(values)-1])
 	}, query, args...)
 	return values, err
+}
+
+// encodeBody returns JSON in ASCII, which a PostgreSQL of any encoding stores as it is. Asking for UTF-8 as the client's encoding
+// would not do: that refuses the letters which the database's lacks, and garbles those that were stored without it.
+func encodeBody[T any](value T) (string, error) {
+	text, err := json.Marshal(value)
+	if utf8.RuneCount(text) == len(text) {
+		return string(text), err
+	}
+	var ascii []byte
+	for _, unit := range utf16.Encode([]rune(string(text))) {
+		if unit < utf8.RuneSelf {
+			ascii = append(ascii, byte(unit))
+		} else {
+			ascii = fmt.Appendf(ascii, `\u%04x`, unit)
+		}
+	}
+	return string(ascii), err
 }

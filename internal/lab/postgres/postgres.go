@@ -1,4 +1,4 @@
-// Package postgres runs Debian's PostgreSQL for tests, on a Unix socket alone. It needs root.
+// Package postgres runs Debian's PostgreSQL for tests, on a Unix socket unless a test asks for loopback too. It needs root.
 package postgres
 
 import (
@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,12 +23,15 @@ import (
 )
 
 const (
-	nobody    = 65534 // PostgreSQL refuses to run as root
-	startTime = time.Minute
+	nobody      = 65534 // PostgreSQL refuses to run as root
+	startTime   = time.Minute
+	defaultPort = 5432
 )
 
 // Server is a cluster of its own. It ends with this process.
 type Server struct {
+	settings      []string // each as NAME=VALUE
+	port, poolers int
 	programs, dir string
 	process       *exec.Cmd
 	ended         chan struct{}
@@ -39,7 +43,7 @@ func New(dir string) (*Server, error) {
 	if len(found) == 0 {
 		return nil, errors.New("PostgreSQL is missing: install Debian's postgresql, as scripts/test does")
 	}
-	s := &Server{programs: filepath.Dir(found[0]), dir: dir}
+	s := &Server{programs: filepath.Dir(found[0]), dir: dir, port: defaultPort}
 	if err := os.Chown(dir, nobody, nobody); err != nil {
 		return nil, err
 	}
@@ -68,13 +72,20 @@ func ForTest(t testing.TB) *Server {
 func (s *Server) command(name string, args ...string) *exec.Cmd {
 	cmd := exec.Command(filepath.Join(s.programs, name), append([]string{"-D", filepath.Join(s.dir, "data")}, args...)...)
 	cmd.Dir = s.dir
-	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}, Pdeathsig: syscall.SIGQUIT}
+	cmd.SysProcAttr = asNobody()
 	return cmd
+}
+
+func asNobody() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}, Pdeathsig: syscall.SIGQUIT}
 }
 
 // Start returns once the server takes connections.
 func (s *Server) Start() error {
 	s.process = s.command("postgres", "-k", s.dir, "-c", "listen_addresses=", "-c", "max_connections=300", "-c", "shared_buffers=16MB")
+	for _, setting := range s.settings {
+		s.process.Args = append(s.process.Args, "-c", setting)
+	}
 	started := make(chan error)
 	s.ended = make(chan struct{})
 	go func() {
@@ -86,8 +97,12 @@ func (s *Server) Start() error {
 	if err := <-started; err != nil {
 		return err
 	}
+	return await(s.url("postgres"))
+}
+
+func await(url string) error {
 	for deadline := time.Now().Add(startTime); ; time.Sleep(20 * time.Millisecond) {
-		if err := Exec(s.url("postgres"), "SELECT 1"); err == nil || time.Now().After(deadline) {
+		if err := Exec(url, "SELECT 1"); err == nil || time.Now().After(deadline) {
 			return err
 		}
 	}
@@ -114,14 +129,67 @@ func (s *Server) Signal(signal syscall.Signal) error {
 	return err
 }
 
-func (s *Server) url(database string) string {
-	return "postgres://laneway@/" + database + "?host=" + s.dir
+// writeFile gives the server a file that only it can read, and returns its path.
+func (s *Server) writeFile(t testing.TB, name, text string) string {
+	t.Helper()
+	path := filepath.Join(s.dir, name)
+	if err := errors.Join(os.WriteFile(path, []byte(text), 0o600), os.Chown(path, nobody, nobody)); err != nil {
+		t.Fatal(err)
+	}
+	return path
 }
 
-// NewDatabase makes an empty database, and returns its URL.
-func (s *Server) NewDatabase() (string, error) {
+// ListenOnLoopback restarts the server on a free TCP port, which it returns. It offers TLS unless pem, a certificate with its key, is empty.
+func (s *Server) ListenOnLoopback(t testing.TB, pem string) int {
+	t.Helper()
+	s.Crash()
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.port = free.Addr().(*net.TCPAddr).Port
+	s.settings = []string{"listen_addresses=127.0.0.1", fmt.Sprint("port=", s.port)}
+	if pem != "" {
+		path := s.writeFile(t, "server.pem", pem)
+		s.settings = append(s.settings, "ssl=on", "ssl_cert_file="+path, "ssl_key_file="+path)
+	}
+	if err := errors.Join(free.Close(), s.Start()); err != nil {
+		t.Fatal(err)
+	}
+	return s.port
+}
+
+// Pooled starts Debian's PgBouncer with a pool_mode until the test ends, and returns the URL of a new database behind it.
+func (s *Server) Pooled(t testing.TB, mode string) string {
+	t.Helper()
+	url, err := s.NewDatabase()
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.poolers++
+	port := s.port + s.poolers // which only names its Unix socket
+	const ini = "[databases]\n* = host=%s port=%d\n[pgbouncer]\nunix_socket_dir=%[1]s\nlisten_port=%[3]d\npool_mode=%s\nauth_type=trust\nauth_file=%s\n"
+	pooler := exec.Command("/usr/sbin/pgbouncer", s.writeFile(t, "pool.ini", fmt.Sprintf(ini, s.dir, s.port, port, mode, s.writeFile(t, "users", `"laneway" ""`))))
+	pooler.SysProcAttr = asNobody()
+	if err := pooler.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = pooler.Process.Kill(), pooler.Wait() })
+	url = strings.Replace(url, fmt.Sprint(":", s.port), fmt.Sprint(":", port), 1)
+	if err := await(url); err != nil {
+		t.Fatal(err)
+	}
+	return url
+}
+
+func (s *Server) url(database string) string {
+	return fmt.Sprintf("postgres://laneway@:%d/%s?host=%s", s.port, database, s.dir)
+}
+
+// NewDatabase makes an empty database, with some options of CREATE DATABASE, and returns its URL.
+func (s *Server) NewDatabase(options ...string) (string, error) {
 	name := "fleet_" + strings.ToLower(rand.Text())
-	return s.url(name), Exec(s.url("postgres"), "CREATE DATABASE "+name)
+	return s.url(name), Exec(s.url("postgres"), "CREATE DATABASE "+name+" "+strings.Join(options, " "))
 }
 
 // Exec runs some statements in a database.
