@@ -13,7 +13,7 @@ const minClosed = 4
 
 // Reflection returns what our Hello says of the primary path.
 func (ps *Set) Reflection() wire.Reflection {
-	if ps.Primary.Relay != nil {
+	if ps.Primary.Fixed() {
 		return wire.Reflection{}
 	}
 	return wire.Reflection{Seen: ps.Primary.Addr, NAT: ps.OwnNAT}

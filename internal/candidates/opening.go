@@ -109,7 +109,7 @@ func (ps *Set) Enough(n int) int {
 // Grant returns the routes to send a probe on for the peer's request, as far as the host can afford them.
 func (ps *Set) Grant(msg *wire.OpenPaths, now mono.Time) (routes []underlay.Path) {
 	r, pr := &ps.requests, ps.Pairs[0]
-	if ps.Primary.Relay != nil || r.obeyed > now {
+	if ps.Primary.Fixed() || r.obeyed > now {
 		return nil
 	}
 	r.obeyed = max(r.obeyed, now.Add(-(openBurst-1)*openGap)).Add(openGap)

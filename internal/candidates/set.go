@@ -118,7 +118,7 @@ func (ps *Set) SetPrimary(primary underlay.Path) {
 			pr.presumeClosed()
 		}
 	}
-	others := slices.DeleteFunc(ps.Pairs, func(other *Pair) bool { return other == pr || other == ps.Pairs[0] || primary.Relay != nil })
+	others := slices.DeleteFunc(ps.Pairs, func(other *Pair) bool { return other == pr || other == ps.Pairs[0] || primary.Fixed() })
 	pr.Route, pr.Proved = primary, true
 	ps.Primary, ps.Pairs, ps.links = primary, slices.Insert(others, 0, pr), nil
 	ps.searchPorts = pr.firstPorts(ps.host.Pool)
@@ -149,7 +149,7 @@ func (ps *Set) Refresh(remotes func() []netip.AddrPort, now mono.Time) {
 	}
 	ps.refreshes.Forgive(time.Second, now)
 	ps.refreshes.Fail(nil, path.Granularity, time.Second/4, now)
-	if ps.links = links; ps.Primary.Relay != nil {
+	if ps.links = links; ps.Primary.Fixed() {
 		ps.OwnOffer = links.Offer(nil)
 		return
 	}
@@ -276,7 +276,7 @@ func (ps *Set) OwnCost(route underlay.Path) uint8 {
 
 // Permitted reports whether anything at all may be sent on a route.
 func (ps *Set) Permitted(route underlay.Path) bool {
-	return route.Relay != nil || ps.OwnCost(route) != uplink.Gone && ps.Allow(route.Addr.Addr()) && ps.host.Links.HoldsFor(ps.Listening(route), route.Addr.Port())
+	return route.Fixed() || ps.OwnCost(route) != uplink.Gone && ps.Allow(route.Addr.Addr()) && ps.host.Links.HoldsFor(ps.Listening(route), route.Addr.Port())
 }
 
 // Forbidden reports whether a lane must leave a route. The primary path's addresses may be ones that only the peer has chosen.
@@ -288,7 +288,7 @@ func (ps *Set) Forbidden(route underlay.Path) bool {
 }
 
 func (ps *Set) Cost(pr *Pair) int {
-	if pr == nil || pr.Route.Relay == nil && !ps.Allow(pr.Route.Addr.Addr()) {
+	if pr == nil || !pr.Route.Fixed() && !ps.Allow(pr.Route.Addr.Addr()) {
 		return uplink.Unusable
 	}
 	links := ps.host.Links
@@ -314,7 +314,7 @@ func (ps *Set) Surcharge(route underlay.Path) int {
 
 // Learn notes the path that an authentic probe came on, and reports whether it is new and of use.
 func (ps *Set) Learn(from underlay.Path, theirCost int, now mono.Time) bool {
-	if from.Relay != nil {
+	if from.Fixed() {
 		return false
 	}
 	pr := ps.PairOf(from)
@@ -391,7 +391,7 @@ func (ps *Set) Spares(pairs []*Pair, n, flows int, guess *path.RTT, now mono.Tim
 
 // Draw is next, but keeps each pair within a limit. Paths that lose probes, or have been tried, come last.
 func (ps *Set) Draw(pairs []*Pair, n int, limit Limit, guess *path.RTT, tried []*path.Path, want func(*path.Path) bool) (found []*path.Path) {
-	if ps.Primary.Relay != nil {
+	if ps.Primary.Fixed() {
 		return nil
 	}
 	take := func(route underlay.Path) bool {

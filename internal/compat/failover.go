@@ -199,7 +199,7 @@ func (w *Monitor) encode(v View, a path.Action, now mono.Time) {
 // Draw implements path.Source. It passes over the paths that are held down.
 func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 	f, own := &s.failover, s.current.Route
-	if own.Relay != nil {
+	if own.Fixed() {
 		return nil
 	}
 	if s.narrowBack(now) { // the first of several to answer may share that way back, which has no queue

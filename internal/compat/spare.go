@@ -25,7 +25,7 @@ func (s *Spare) Call(route plane.Path, ports int) []plane.Path {
 		return nil
 	}
 	// The peer refuses a roam back to its last port, until it has been to another.
-	if s.calls++; s.calls > 2 && route.Relay == nil {
+	if s.calls++; s.calls > 2 && !route.Fixed() {
 		detour := route
 		detour.Port = s.pool.NextPooled(ports)
 		return []plane.Path{detour, route}

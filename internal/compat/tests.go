@@ -226,7 +226,7 @@ func (w *Monitor) checkMTU(v View, now mono.Time) mono.Time {
 	m, p := &w.mtu, w.current
 	lost := p.LongSent > p.Validated
 	switch {
-	case !v.AcceptsRecvErrors || p.Route.Relay != nil || w.searching() || v.Longest == 0 && w.prober.answers:
+	case !v.AcceptsRecvErrors || p.Route.Fixed() || w.searching() || v.Longest == 0 && w.prober.answers:
 		return mono.Never
 	case lost && w.prober.answers:
 		// The answer to a later test is what shows that a probe was lost, and for its length.

@@ -71,6 +71,8 @@ func (en *env) openingTimeout() time.Duration {
 
 func (en *env) relayed() bool { return en.paths.Primary.Relay != nil }
 
+func (en *env) fixed() bool { return en.paths.Primary.Fixed() }
+
 func (en *env) reviewDelay(now mono.Time) {
 	// Messages are read ahead of timers, so a saturated host may read at once, and yet answer late.
 	if due := min(en.nextTick, en.echoes.deadline()); due < now.Add(-path.MaxAckDelay) && now.Sub(en.delay.stepSampled) >= lagSampleGap {
@@ -159,7 +161,7 @@ func (en *env) retell(msg wire.LaneMessage, tries int, now mono.Time, also ...pl
 	if tries > deafTries {
 		en.base().MarkPotentiallyFailed()
 	}
-	if tries > 1 && !en.relayed() {
+	if tries > 1 && !en.fixed() {
 		also = append(also, en.paths.NextPoolRoute(en.sessions(now)))
 	}
 	en.tell(msg, now, also...)

@@ -116,7 +116,7 @@ func (f *failover) manage(now mono.Time) mono.Time {
 
 func (f *failover) view(now mono.Time) path.View {
 	v := path.View{
-		Source: f, Budget: f.host.Budget, Lanes: f.inUse[:0], Wanted: f.greeting.wanted(), Hurry: f.demand.heavy, Fixed: f.relayed(),
+		Source: f, Budget: f.host.Budget, Lanes: f.inUse[:0], Wanted: f.greeting.wanted(), Hurry: f.demand.heavy, Fixed: f.fixed(),
 		DeadPaths: f.host.deadPaths.recent(now), Timeout: f.timeout(), Overloaded: f.delay.overloaded() && f.lanes[0].isFull(now),
 		Size: f.mtu.size(), Passed: f.mtu.passed, Spoke: f.tunnel.Activity().DataSpoke,
 	}

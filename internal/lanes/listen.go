@@ -23,7 +23,7 @@ type senderWatch struct {
 func (sw *senderWatch) watchStream(now mono.Time) mono.Time {
 	listener, act := &sw.listener, sw.tunnel.Activity()
 	listener.Heard(act.DataHeard)
-	if sw.relayed() || !sw.tunnel.Primary() {
+	if sw.fixed() || !sw.tunnel.Primary() {
 		return mono.Never
 	}
 	stopped, due := listener.Stopped(act, sw.host.lag.delay(now), now)
@@ -36,7 +36,7 @@ func (sw *senderWatch) watchStream(now mono.Time) mono.Time {
 // Sought takes a lighthouse's word that the peer has asked where we are. One that has a tunnel does so when nothing answers it.
 func (m *Manager) Sought(t *plane.Tunnel, now mono.Time) {
 	k := m.links[t]
-	if k == nil || k.relayed() || !k.senderWatch.listener.Notice(t.Activity(), now) {
+	if k == nil || k.fixed() || !k.senderWatch.listener.Notice(t.Activity(), now) {
 		return
 	}
 	if k.paths.OwnNAT != wire.NoNAT { // so the peer is alive, and depends on the width of our search
@@ -48,7 +48,7 @@ func (m *Manager) Sought(t *plane.Tunnel, now mono.Time) {
 
 // Listen takes some other sign that what t's peer sends may not arrive.
 func (m *Manager) Listen(t *plane.Tunnel, now mono.Time) {
-	if k := m.links[t]; k != nil && !k.relayed() {
+	if k := m.links[t]; k != nil && !k.fixed() {
 		k.senderWatch.listen(now)
 		k.wake(now)
 	}
@@ -58,7 +58,7 @@ func (m *Manager) Listen(t *plane.Tunnel, now mono.Time) {
 // The peer learns of each from one probe.
 func (m *Manager) Standby(t *plane.Tunnel, n int, now mono.Time) []plane.Path {
 	k := m.links[t]
-	if k == nil || k.relayed() {
+	if k == nil || k.fixed() {
 		return nil
 	}
 	return k.paths.Standby(n,
@@ -101,7 +101,7 @@ func (sw *senderWatch) announce(now mono.Time) {
 // showAddress tests the tunnel's own path while listening, and returns when it is next due. Our NAT may have forgotten its sessions.
 // Only a packet on that path moves the sender to the new one, or draws a recv_error, and so a call, if it has dropped the tunnel.
 func (sw *senderWatch) showAddress(now mono.Time) mono.Time {
-	if !sw.listening() || sw.relayed() || !sw.tunnel.Primary() {
+	if !sw.listening() || sw.fixed() || !sw.tunnel.Primary() {
 		return mono.Never
 	}
 	show, due := sw.listener.Show(now)

@@ -45,7 +45,7 @@ func (m *Manager) NATSessions() *candidates.Sessions { return &m.host.Sessions }
 // Poll asks a silent peer for a sign of life by other paths than the base's. It answers on each, and neither host begins a search.
 func (m *Manager) Poll(t *plane.Tunnel, now mono.Time) {
 	k := m.links[t]
-	if k == nil || k.relayed() {
+	if k == nil || k.fixed() {
 		return
 	}
 	if routes := append(k.paths.Alternates(), k.paths.NextPoolRoute(k.sessions(now))); k.host.Budget.Spend(path.Handshake, len(routes), 0, now) {

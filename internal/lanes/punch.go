@@ -148,7 +148,7 @@ func (pu *puncher) widening(now mono.Time) int {
 // opened none, and may be paused. So without a sign that it is, only a few are tried, and only if it is behind a NAT.
 func (pu *puncher) seekersPaths(n int, now mono.Time) (paths []*path.Path, others int) {
 	switch seeking, round := max(pu.senderWatch.listener.Sought, pu.manager.Urged), pu.manager.Failover().Rounds; {
-	case !pu.manager.Unanswered() || pu.relayed():
+	case !pu.manager.Unanswered() || pu.fixed():
 	case now.Sub(seeking) < giveUp && pu.manager.SilentSince(seeking): // a peer that has heard us since has stopped
 		return pu.toSearchPorts(0, candidates.MaxSearchPorts), n
 	case round >= unsoughtRound && pu.peerIsTranslated():

@@ -49,7 +49,7 @@ func (r *reporter) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 		r.manager.Opened(r.paths.Get(e.From, &r.base().RTT))
 	}
 	// An echo by any path would tell the peer that this one works.
-	if e.From.Relay != nil || r.paths.Allow(e.From.Addr.Addr()) && !r.host.Links.Barred(e.From.Local) {
+	if e.From.Fixed() || r.paths.Allow(e.From.Addr.Addr()) && !r.host.Links.Barred(e.From.Local) {
 		r.echoes.add(msg, e.From, e.Stamp, now)
 	}
 	if msg.Report != nil {

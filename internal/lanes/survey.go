@@ -211,7 +211,7 @@ func (sv *survey) numbers() (numbers []int) {
 }
 
 func (sv *survey) follow(plan schedule.Plan, numbers []int, now mono.Time) {
-	if sv.relayed() { // so its hops choose the paths
+	if sv.fixed() { // so its hops or its carrier choose the paths
 		plan = schedule.Plan{Grow: plan.Grow}
 	}
 	for _, move := range plan.Moves {

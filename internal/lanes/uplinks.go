@@ -325,7 +325,7 @@ func (pc *pairChooser) pairStatus(now mono.Time) (pairs []PairStatus) {
 	for _, pr := range pc.paths.Pairs {
 		state := PairSpare
 		switch {
-		case pc.relayed():
+		case pc.fixed():
 			return nil
 		case slices.ContainsFunc(pc.lanes, func(l *lane) bool { return l.working(now) && candidates.SamePair(l.path.Route, pr.Route) }):
 			state = PairUsed

@@ -216,7 +216,7 @@ func (l *liveness) punch(t *hostmap.Tunnel, spoke bool, now mono.Time) {
 	discovery, base := l.discovery, t.BasePath()
 	idle := !spoke && l.Self.Config.Punchy.Punch && !discovery.IsLighthouse(t.Peer.Addr)
 	var paths []plane.Path
-	if !t.Relayed() && (idle || spoke && base != t.Path()) {
+	if !t.Fixed() && (idle || spoke && base != t.Path()) {
 		paths = append(paths, t.Path())
 	}
 	if idle && base != t.Path() {
@@ -316,7 +316,7 @@ func (l *liveness) onRecvError(t *hostmap.Tunnel, from plane.Path, now mono.Time
 	if !t.Primary() || now.Sub(t.Activity().Heard) < hostmap.QuickGap {
 		return
 	}
-	if !t.Relayed() {
+	if !t.Fixed() {
 		l.lanes.HeardReset(t.Tunnel, from, now)
 		l.dialer.Retransmit(t.Peer.Addr, plane.Path{Port: from.Port, Local: from.Local, Link: from.Link, Addr: t.Path().Addr}, now)
 	}

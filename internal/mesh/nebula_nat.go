@@ -15,7 +15,7 @@ import (
 const reportLead = 30 * time.Millisecond
 
 func (d *discoverer) behindNAT(t *hostmap.Tunnel) bool {
-	return !t.Relayed() && slices.ContainsFunc(d.discovery.Candidates(t.Peer.Addr), func(remote netip.AddrPort) bool {
+	return !t.Fixed() && slices.ContainsFunc(d.discovery.Candidates(t.Peer.Addr), func(remote netip.AddrPort) bool {
 		return underlay.Private(remote.Addr()) && remote.Addr() != t.Path().Addr.Addr()
 	})
 }

@@ -287,7 +287,7 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	r.send(a, from, 0, now)
 	// A Laneway initiator leaves its first port only after some tries.
 	searching := a.offered && !a.steady && from.Addr.Port() != a.port
-	if from.Relay != nil || len(r.Self.Ports) < 2 || !searching && now.Sub(a.tunnel.Created) < altPortsAfter {
+	if from.Fixed() || len(r.Self.Ports) < 2 || !searching && now.Sub(a.tunnel.Created) < altPortsAfter {
 		return
 	}
 	others := r.Self.ByOtherHops(from)
@@ -365,7 +365,7 @@ func (r *responder) confirm(t *hostmap.Tunnel, e plane.Event, now mono.Time) {
 	r.settle(answerOf(t))
 	if (e.From.Relay != nil || !away(e.Header)) && r.permits(t.Cert.Addrs, e.From) == nil {
 		t.Move(r.lifecycle.firstPath(t.Peer.Addr, t.Laneway(), e.From, now), hostmap.Immediate, now)
-	} else if old := t.Peer.Primary(); old != nil && t.Laneway() && !t.Relayed() && !old.Relayed() && t.Path().Addr == abandoned(old) {
+	} else if old := t.Peer.Primary(); old != nil && t.Laneway() && !t.Fixed() && !old.Fixed() && t.Path().Addr == abandoned(old) {
 		t.Move(old.Path(), hostmap.Immediate, now) // nothing shows that our reply arrived where the first copy came from
 	}
 	for _, older := range slices.Clone(t.Peer.Tunnels()[:slices.Index(t.Peer.Tunnels(), t)]) {

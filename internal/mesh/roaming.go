@@ -171,7 +171,7 @@ func (r *roaming) replied(t *hostmap.Tunnel, label wire.Label, now mono.Time) {
 
 func (r *roaming) allows(t *hostmap.Tunnel, from plane.Path) bool {
 	links, remote, port := r.Self.Links, from.Addr.Addr(), t.Path().Addr.Port()
-	if t.Relayed() { // so it has no port of its own
+	if t.Fixed() { // so it has no port of its own
 		port = from.Addr.Port()
 	}
 	return links.Cost(from) != uplink.Gone && r.Self.Allows(t.Cert.Addrs, remote) && len(links.Routes(netip.AddrPortFrom(remote, port))) > 0

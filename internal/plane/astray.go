@@ -40,7 +40,7 @@ type aside struct {
 // astray reports whether a datagram that came in one read behind first is out of its place in this host's queues.
 func (p *Plane) astray(h, first wire.Header, from *Path) bool {
 	switch {
-	case from.Relay != nil:
+	case from.Fixed():
 		return false
 	case h.Type == wire.TypeClose:
 		return true

@@ -25,7 +25,7 @@ type classes struct {
 // with DSCP 0 keep to that, and so do those that find the leg numbers taken.
 func (s *sender) classOf(it *item, heavy bool, now mono.Time) *sender {
 	l := s.lane
-	if !l.tunnel.plane.cfg.InheritDSCP || s == l.tunnel.nebula.tx || s.path.Relay != nil {
+	if !l.tunnel.plane.cfg.InheritDSCP || s == l.tunnel.nebula.tx || s.path.Fixed() {
 		return s
 	}
 	leg := s.beside(packet.TOS(it.Data) &^ packet.CE)

@@ -9,7 +9,7 @@ type Permit func(peer []netip.Addr, path Path) bool
 func (p *Plane) SetPermit(permit Permit) { p.own.permit = permit }
 
 func (p *Plane) permits(peer []netip.Addr, path Path) bool {
-	if path.Relay != nil || p.own.permit == nil || p.own.permit(peer, path) {
+	if path.Fixed() || p.own.permit == nil || p.own.permit(peer, path) {
 		return true
 	}
 	p.drop(DropForbidden, 1)
@@ -20,7 +20,7 @@ func (p *Plane) permits(peer []netip.Addr, path Path) bool {
 // leaves between its addresses and by its link, from any port, until the next call.
 func (t *Tunnel) Reconsider() {
 	path := t.path.Load()
-	if permit := t.plane.own.permit; path.Relay != nil || permit == nil || permit(t.addrs, *path) {
+	if permit := t.plane.own.permit; path.Fixed() || permit == nil || permit(t.addrs, *path) {
 		path = nil
 	}
 	t.forbidden.Store(path)

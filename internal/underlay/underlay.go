@@ -7,6 +7,12 @@ import (
 	"laneway/internal/wire"
 )
 
+// Carrier is what takes a direct path's datagrams to the peer. It picks the pump.Carrier that sends them.
+type Carrier uint8
+
+// UDP sends each as it is. It alone has ports and links to choose from, and NATs to punch.
+const UDP Carrier = 0
+
 // Path is a way to reach a peer.
 type Path struct {
 	// Port is the local port's slot: 0 for listen.port, and from 1 the pool.
@@ -17,11 +23,16 @@ type Path struct {
 	Addr  netip.AddrPort
 	// Whole sends Nebula's datagrams unfragmented, whatever MTU the kernel has learnt for Addr. A lane's always go so.
 	Whole bool
+	// Carrier, unless it is UDP, gives the fields before it a meaning of its own.
+	Carrier Carrier
 	// Channel is which of Relay's the datagrams take. A Laneway relay's hops may give each a path of its own.
 	Channel uint8
 	// Relay, if set, carries the datagrams, and the fields before Channel mean nothing.
 	Relay *Relay
 }
+
+// Fixed reports whether the path is all that there is of its kind: it has no ports or links to choose, and nothing to punch.
+func (p Path) Fixed() bool { return p.Relay != nil || p.Carrier != UDP }
 
 // ByHop returns the path held to one of its route's next hops, which its ports pick. With no hops it is unchanged.
 func (p Path) ByHop(hops []int) Path {

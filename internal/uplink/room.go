@@ -12,7 +12,7 @@ const headers4, headers6 = 20 + 8, 40 + 8
 // Room returns the longest datagram that the kernel sends unfragmented on a route. Of several next hops it
 // takes the narrowest, as the kernel may. It is math.MaxInt if no limit is known.
 func (s *Set) Room(route underlay.Path) int {
-	if s.router == nil || route.Relay != nil {
+	if s.router == nil || route.Fixed() {
 		return math.MaxInt
 	}
 	links := []int{route.Link}

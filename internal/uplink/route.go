@@ -84,7 +84,7 @@ func (s *Set) link(index int) *Link {
 
 // judges reports whether the routing table has a say in a route.
 func (s *Set) judges(route underlay.Path) bool {
-	return s.router != nil && route.Local.IsValid() && route.Relay == nil
+	return s.router != nil && route.Local.IsValid() && !route.Fixed()
 }
 
 // Cost returns that of our end of a route. It is Gone if nothing may be sent on it, as when the link that it is held to has become the wrong one.

@@ -286,7 +286,7 @@ func (d *Dialer) located(addr netip.Addr) bool {
 func (d *Dialer) spread(dl *Dial, now mono.Time) {
 	remotes := d.remotes(dl.addr)
 	current := d.Table.Primary(dl.addr)
-	direct := current != nil && !current.Relayed()
+	direct := current != nil && !current.Fixed()
 	if d.relayFirst(dl, now) {
 		remotes = nil
 	} else if direct && dl.purpose == ForSilence {

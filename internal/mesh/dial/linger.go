@@ -68,7 +68,7 @@ func (d *Dialer) retransmitLingering(dl *Dial, now mono.Time) {
 
 // sentByOtherLink reports whether message 1 has left from an address of another link than a direct path's.
 func (d *Dialer) sentByOtherLink(dl *Dial, current plane.Path) bool {
-	return current.Relay == nil && current.Addr != dl.wrong && slices.ContainsFunc(dl.tried, func(remote netip.AddrPort) bool {
+	return !current.Fixed() && current.Addr != dl.wrong && slices.ContainsFunc(dl.tried, func(remote netip.AddrPort) bool {
 		return slices.ContainsFunc(d.Self.Routes(remote, dl.attempts), func(r plane.Path) bool { return r.Local.IsValid() && !d.Self.Links.SameLink(r.Local, current.Local) })
 	})
 }

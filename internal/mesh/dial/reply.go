@@ -110,7 +110,7 @@ func (d *Dialer) complete(dl *Dial, res handshake.Result, r reply, now mono.Time
 	d.mesh.Accept(t, now)
 	if !t.Primary() {
 		d.Out.Test(t, now)
-	} else if dl.retry.pooled && t.Quirks().AdvertisesHandshakeSource && !t.Relayed() && d.discovery.IsLighthouse(dl.addr) {
+	} else if dl.retry.pooled && t.Quirks().AdvertisesHandshakeSource && !t.Fixed() && d.discovery.IsLighthouse(dl.addr) {
 		d.sendLastCopy(t, message, now)
 	}
 	dl.release(t.Peer.Primary(), now)
@@ -124,7 +124,7 @@ func (d *Dialer) complete(dl *Dial, res handshake.Result, r reply, now mono.Time
 // A NAT may keep us out of the port that a lighthouse sees. So the old tunnel's port comes first, if it was dialled and the peer listens where it did.
 func (d *Dialer) reachedAt(dl *Dial, res handshake.Result, pool netip.AddrPort) netip.AddrPort {
 	sameHost := func(remote netip.AddrPort) bool { return remote.Addr() == pool.Addr() }
-	if old := d.Table.Primary(dl.addr); dl.purpose != ForSilence && old != nil && !old.Relayed() && sameHost(old.Path().Addr) && old.Path().Addr != dl.wrong {
+	if old := d.Table.Primary(dl.addr); dl.purpose != ForSilence && old != nil && !old.Fixed() && sameHost(old.Path().Addr) && old.Path().Addr != dl.wrong {
 		was, known := d.mesh.ListenPort(old)
 		if offer, err := wire.ParseOffer(res.Offer); err != nil || !known || offer.Port == was {
 			return old.Path().Addr

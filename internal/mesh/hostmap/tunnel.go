@@ -56,6 +56,9 @@ func (t *Tunnel) Primary() bool { return t.Peer.primary == t }
 // Relayed reports whether the tunnel's path leads through a relay.
 func (t *Tunnel) Relayed() bool { return t.Path().Relay != nil }
 
+// Fixed reports whether the tunnel's path has no ports to choose, and nothing to punch.
+func (t *Tunnel) Fixed() bool { return t.Path().Fixed() }
+
 // Flowing reports whether data has passed within some time.
 func (t *Tunnel) Flowing(within time.Duration, now mono.Time) bool {
 	act := t.Activity()
@@ -67,7 +70,7 @@ func (t *Tunnel) Flowing(within time.Duration, now mono.Time) bool {
 // a path that works, so a spare follows it if both go straight to one host.
 func (t *Tunnel) Guide() *Tunnel {
 	p := t.Peer.primary
-	if p == nil || p.Quirks().SinglePath != t.Quirks().SinglePath || p.Relayed() || t.Relayed() {
+	if p == nil || p.Quirks().SinglePath != t.Quirks().SinglePath || p.Fixed() || t.Fixed() {
 		return t
 	}
 	if a, b := p.Path().Addr, t.Path().Addr; a == b || !t.Quirks().SinglePath && a.Addr() == b.Addr() {

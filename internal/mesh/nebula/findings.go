@@ -47,7 +47,7 @@ func (n *Paths) SharesPath(primary *hostmap.Tunnel, arrival plane.Path, now mono
 		return false
 	}
 	monitor := pathStateOf(primary).monitor
-	leftPort := monitor.HeldDown(now) > 0 && primary.Flowing(path.MaxQueue, now) && arrival.Port == 0 && arrival.Addr == primary.Path().Addr && !primary.Relayed()
+	leftPort := monitor.HeldDown(now) > 0 && primary.Flowing(path.MaxQueue, now) && arrival.Port == 0 && arrival.Addr == primary.Path().Addr && !primary.Fixed()
 	return (leftPort || monitor.IsAlias(arrival.Addr)) && !monitor.Silent()
 }
 

@@ -253,7 +253,7 @@ func (n *Paths) Refused(t *hostmap.Tunnel) {
 // leadSpares brings the peer's other tunnels to a primary's path, which has just been proved.
 func (n *Paths) leadSpares(t *hostmap.Tunnel, now mono.Time) {
 	for _, spare := range t.Peer.Tunnels() {
-		if spare == t || !n.controls(spare) || spare.Relayed() || t.Relayed() {
+		if spare == t || !n.controls(spare) || spare.Fixed() || t.Fixed() {
 			continue
 		}
 		if spare.Path() != t.Path() {
@@ -286,7 +286,7 @@ func (n *Paths) revalidate(now mono.Time) {
 		memory = min(memory, n.Self.Config.Tunnels.InactivityTimeout)
 	}
 	for _, t := range n.Table.All() {
-		if pathStateOf(t).monitor != nil && !t.Relayed() && !t.Flowing(time.Second, now) && t.Flowing(memory, now) {
+		if pathStateOf(t).monitor != nil && !t.Fixed() && !t.Flowing(time.Second, now) && t.Flowing(memory, now) {
 			n.Check(t, at)
 			at = at.Add(revalidationGap)
 		}

@@ -68,7 +68,7 @@ func (p *Prober) watch(t *hostmap.Tunnel, now mono.Time) mono.Time {
 	w, gap := &probingOf(t).watch, max(watchGap, time.Duration(p.watched)*time.Second/watchRate)
 	monitor, last := pathStateOf(t).monitor, max(w.answered, t.Activity().Heard)
 	asking := now.Sub(t.Activity().Spoke) < gap // whoever has spoken sees to the answer
-	probed := !t.Relayed() && !monitor.Unproven() && p.Self.Config.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr())
+	probed := !t.Fixed() && !monitor.Unproven() && p.Self.Config.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr())
 	switch {
 	case now.Sub(last) < gap:
 		if w.missed = 0; probed && t.Flowing(gap, now) {

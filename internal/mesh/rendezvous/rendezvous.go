@@ -112,7 +112,7 @@ func (a *Agent) Handle(t *hostmap.Tunnel, msg *wire.Rendezvous, from netip.AddrP
 // forward vouches for who the sender is, and where.
 func (a *Agent) forward(from *hostmap.Tunnel, msg wire.Rendezvous, now mono.Time) {
 	to := a.Table.Primary(msg.Peer)
-	if to == nil || to.Peer == from.Peer || from.Relayed() {
+	if to == nil || to.Peer == from.Peer || from.Fixed() {
 		return
 	}
 	msg.Peer, msg.Seen, msg.Adjacent = from.Peer.Addr, from.Path().Addr, a.mesh.AdjacentPorts(from)
