@@ -11,6 +11,7 @@ import (
 	"laneway/internal/order"
 	"laneway/internal/packet"
 	"laneway/internal/seal"
+	"laneway/internal/single"
 	"laneway/internal/turn"
 	"laneway/internal/wire"
 )
@@ -20,6 +21,8 @@ const (
 	roamGap = 20 * time.Millisecond
 	// hopSkew is how long a relayed tunnel waits for the frames of its old hop, which are read from another socket.
 	hopSkew = 10 * time.Millisecond
+	// rerouteDelay is how much longer the old way back may become while the peer is leaving it.
+	rerouteDelay = 100 * time.Millisecond
 )
 
 // receiver is one key's receiving half: a leg, Nebula's session or lane control.
@@ -141,16 +144,16 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 	var nebulaData *datagram // the last
 	var data, ownFrames Traffic
 	var longest uint32
-	var single datagram
+	var front datagram
 	from := &r.from
 	for len(batch) > 0 {
 		d := &batch[0]
 		if d.more == 0 || r.takesWhole(d) {
 			batch = batch[1:]
 		} else {
-			r.from, from = *from, &r.from // as it may be single's
-			single = d.cut(1)
-			d = &single
+			r.from, from = *from, &r.from // as it may be front's
+			front = d.cut(1)
+			d = &front
 		}
 		seq, more := d.seq(), uint64(d.more)
 		ahead := seq > r.window.Highest()+1
@@ -168,7 +171,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		if d.Type == wire.TypeData || d.Type == wire.TypeLaneData {
 			r.aside.port = d.from.Port
 			longest = max(longest, uint32(d.size()))
-			long = long || d.Type == wire.TypeData && len(d.body) >= longPacket
+			long = long || d.Type == wire.TypeData && len(d.body) >= single.LongPacket
 			if d.isNebulaData() {
 				nebulaData = d
 			}
@@ -229,7 +232,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		t.noteArrival(nebulaData)
 	}
 	if long {
-		t.nebula.long.note(longest, now)
+		t.nebula.long.Note(longest, now)
 	}
 	if longest > r.longest.Load() {
 		r.longest.Store(longest)
@@ -327,7 +330,7 @@ func (in *Inbound) dispatch(d *datagram, now mono.Time) {
 		in.plane.notify(Event{Kind: EventMessage, Tunnel: t, Header: d.Header, Body: bytes.Clone(d.body), From: d.from, Stamp: d.stamp})
 	case t.Laneway(): // which stamps all its data
 		t.dropData(DropBadHeader, 1, now)
-	case t.nebula.intake.refuses(d.body, d.stamp):
+	case t.nebula.intake.Refuses(d.body, d.stamp):
 		in.plane.drop(DropWindowQueue, 1)
 	default:
 		in.packet(d, d.body, false, now)

@@ -2,16 +2,11 @@ package plane
 
 import (
 	"math"
-	"sync/atomic"
-	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/shape"
 	"laneway/internal/wire"
 )
-
-// longPacket is the least length that a narrow path is expected to drop.
-const longPacket = 900
 
 // Counters are the running totals that show what the paths to a Nebula peer do to data.
 type Counters struct {
@@ -32,50 +27,6 @@ type Counters struct {
 	Pacing   shape.Pacing
 }
 
-// A datagram is of full size if it is within fullSlack bytes of the longest in fullMemory.
-const (
-	fullSlack  = 32
-	fullMemory = 30 * time.Second
-)
-
-// longCame follows the long datagrams of Nebula's session, whose receiver's lock is held for note.
-type longCame struct {
-	count, full, longest atomic.Uint32
-	at                   mono.Time
-}
-
-func (l *longCame) note(size uint32, now mono.Time) {
-	if now.Sub(l.at) > fullMemory {
-		l.longest.Store(0)
-	}
-	if size > l.longest.Load() {
-		l.longest.Store(size)
-	}
-	if size+fullSlack >= l.longest.Load() {
-		l.at = now
-		l.full.Add(1)
-	}
-	l.count.Add(1)
-}
-
-// longSent follows the long datagrams that leave a pacer.
-type longSent struct {
-	count   uint32
-	longest int
-	at      mono.Time
-}
-
-func (l *longSent) note(c *sendBatch, now mono.Time) {
-	for _, gso := range c.Finish() {
-		if gso.Segment < longPacket {
-			continue
-		}
-		if l.count++; gso.Segment >= l.longest || now.Sub(l.at) > time.Second {
-			l.longest, l.at = gso.Segment, now
-		}
-	}
-}
-
 // Gaps returns Came and Lost, as in Counters. Like the others, they begin with this process.
 func (t *Tunnel) Gaps() (came, lost uint32) {
 	if both := t.nebula.rx.progress.Load(); both != 0 {
@@ -89,15 +40,16 @@ func (t *Tunnel) Gaps() (came, lost uint32) {
 
 // Counters may be called from any goroutine.
 func (t *Tunnel) Counters() Counters {
-	traffic, pc := t.base.Traffic(), &t.peer.pacer
+	traffic := t.base.Traffic()
 	s := Counters{
-		Datagrams: traffic.TxPackets + traffic.RxPackets, DataSpoke: t.last.dataSpoke.Get(), DataHeard: t.last.dataHeard.Get(), LongCame: t.nebula.long.count.Load(),
-		BytesOut: traffic.TxBytes, BytesIn: traffic.RxBytes, FullCame: t.nebula.long.full.Load(), LongestCame: int(t.nebula.long.longest.Load()),
+		Datagrams: traffic.TxPackets + traffic.RxPackets, DataSpoke: t.last.dataSpoke.Get(), DataHeard: t.last.dataHeard.Get(),
+		BytesOut: traffic.TxBytes, BytesIn: traffic.RxBytes, Refused: t.nebula.intake.Refused(),
 	}
 	s.Came, s.Lost = t.Gaps()
-	s.Refused = t.nebula.intake.refused.Load()
-	pc.mu.Lock()
-	defer pc.mu.Unlock()
-	s.LongSent, s.Longest, s.Pacing = pc.long.count, pc.long.longest, pc.bucket.Pacing
+	s.LongCame, s.FullCame, s.LongestCame = t.nebula.long.Totals()
+	s.LongSent, s.Longest, s.Pacing = t.peer.pacer.Totals()
 	return s
 }
+
+// SetIntake limits a Nebula peer's TCP, so that all its data comes to some bytes a second. 0 lifts the limit.
+func (t *Tunnel) SetIntake(rate float64) { t.nebula.intake.SetRate(rate) }

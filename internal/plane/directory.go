@@ -9,13 +9,14 @@ import (
 	"laneway/internal/claim"
 	"laneway/internal/mono"
 	"laneway/internal/replies"
+	"laneway/internal/single"
 	"laneway/internal/turn"
 )
 
 // peer is what outlives any one of a host's tunnels.
 type peer struct {
 	ranking  ranking
-	pacer    pacer
+	pacer    single.Pacer[*sender]
 	tails    tails
 	streams  peerStreams
 	frames   peerFrames
@@ -57,13 +58,15 @@ func (d *directory) primary(addr netip.Addr) *Tunnel {
 	return d.primaries[addr]
 }
 
-func (d *directory) join(identity netip.Addr, all *hostStreams) *peer {
+// join counts one more tunnel to a peer.
+func (p *Plane) join(identity netip.Addr) *peer {
+	d := &p.peers
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	pr := d.peers[identity]
 	if pr == nil {
 		pr = &peer{}
-		pr.streams.kept.Of, pr.streams.from.Share.Of = &all.kept, &all.held
+		pr.pacer.Of, pr.streams.kept.Of, pr.streams.from.Share.Of = &p.pacers, &p.streams.kept, &p.streams.held
 		d.peers[identity] = pr
 	}
 	pr.tunnels++
@@ -77,7 +80,7 @@ func (d *directory) leave(t *Tunnel) bool {
 	if t.peer.primary.Load() == t {
 		d.demote(t.peer)
 		d.reconsiderStandIns(t)
-		t.peer.pacer.migrate(0, t.Path())
+		t.peer.pacer.Move(0, t.Path())
 	}
 	if t.peer.tunnels--; t.peer.tunnels == 0 {
 		delete(d.peers, t.addrs[0])
@@ -148,7 +151,7 @@ func (d *directory) promote(t *Tunnel) (awaited bool) {
 	d.demote(t.peer)
 	d.reconsiderStandIns(t)
 	t.peer.primary.Store(t)
-	t.peer.pacer.migrate(t.serial, t.Path())
+	t.peer.pacer.Move(t.serial, t.Path())
 	t.primary.Store(true)
 	for _, addr := range t.addrs {
 		if d.primaries[addr] != nil { // another peer's certificate has it too

@@ -17,7 +17,7 @@ func TestOnlyASharedGatewayOrAddressVoidsOtherPeersRoutes(t *testing.T) {
 		{Prefix: netip.MustParsePrefix("172.16.0.0/16"), Via: []config.Gateway{{Addr: addr(1)}, {Addr: addr(2)}}},
 	}))
 	arrive := func(addrs ...netip.Addr) *Tunnel {
-		tunnel := &Tunnel{plane: p, addrs: addrs, peer: d.join(addrs[0], &p.streams)}
+		tunnel := &Tunnel{plane: p, addrs: addrs, peer: p.join(addrs[0])}
 		tunnel.path.Store(new(Path))
 		d.promote(tunnel)
 		return tunnel

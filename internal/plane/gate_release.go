@@ -79,7 +79,7 @@ func (p *Plane) review(g *gate, now mono.Time) (*Ingress, mono.Time) {
 		due := p.rerouteDue(g)
 		g.release, g.listed = gateRelease{}, due != mono.Never
 		return nil, due
-	case state != gateOpen || d.primaries[g.addr].peer.pacer.isDraining(): // a drain would keep them sealed, and lose them if it failed
+	case state != gateOpen || d.primaries[g.addr].peer.pacer.Draining(): // a drain would keep them sealed, and lose them if it failed
 		g.release = gateRelease{}
 		return nil, now.Add(gateCheck)
 	}

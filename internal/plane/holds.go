@@ -133,7 +133,7 @@ func (p *Plane) expireQueues(now mono.Time) mono.Time {
 		return min(r.sequence.Deadline(), again)
 	})
 	p.notices.Flush(&t.in.queries.batch, func(to *Tunnel, bodies [][]byte) { t.in.sendReplies(to, bodies, now) })
-	return min(next, t.out.releaseUnfinished(now), t.out.releaseUpdates(false, now), t.out.releaseCapped(now), p.pacers.expire(&t.in.writer, now))
+	return min(next, t.out.releaseUnfinished(now), t.out.releaseUpdates(false, now), t.out.releaseCapped(now), p.pacers.Expire(t.in.paced(), now))
 }
 
 func (t *holdTimers) held() int {

@@ -12,7 +12,7 @@ import (
 func TestAChannelFindsItsHopWhileTheDirectoryIsLocked(t *testing.T) {
 	p, addrs := new(Plane), []netip.Addr{netip.MustParseAddr("10.0.0.1")}
 	p.peers.init()
-	hop := &Tunnel{plane: p, addrs: addrs, peer: p.peers.join(addrs[0], &p.streams)}
+	hop := &Tunnel{plane: p, addrs: addrs, peer: p.join(addrs[0])}
 	p.peers.mu.Lock()
 	defer p.peers.mu.Unlock()
 	found := make(chan *Tunnel, 1)

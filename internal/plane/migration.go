@@ -1,178 +1,39 @@
 package plane
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/single"
 	"laneway/internal/wire"
 )
 
-const (
-	// nebulaWindow is how many counters a forced move skips. Nebula 1.12's replay window is 8,192, and
-	// a proposed one grows to this by default. Nebula counts the skip as loss. See journal/stock-order.md.
-	nebulaWindow = 1 << 16
-	// readBatch is how long Nebula 1.12 may take to deliver the data that it read along with a test, after it has replied.
-	readBatch = 5 * time.Millisecond
-	// firstWindow is that of Nebula 1.11.1 and older.
-	firstWindow = 1024
-	// threadDrain is for a change of tunnel on one path, where only this host's threads can hold stragglers.
-	threadDrain = 5 * time.Millisecond
-	// A drain sends up to drainTests, each drainTestGap after the last was due to be answered.
-	drainTests   = 4
-	drainTestGap = 25 * time.Millisecond
-	// rerouteDelay is how much longer the old way back may become while the peer is leaving it.
-	rerouteDelay = 100 * time.Millisecond
-)
-
-// migration keeps a Nebula peer's data in order when it changes path or tunnel. Nebula
-// delivers whatever its replay window admits, so the sender has to see to that.
-//
-// A move by choice holds the new way's datagrams until a test behind the old way's last is answered,
-// and loses nothing. A forced move skips a whole window of counters, so that Nebula refuses the stragglers.
-type migration struct {
-	// tunnel is the serial of the tunnel that carries the data, or 0, and path is where it goes.
-	tunnel uint64
-	path   Path
-	// drain is the longest that a datagram is expected to take on that path, and sent is when data last left.
-	drain time.Duration
-	sent  mono.Time
-
-	// While holding, the new way's batches wait in held until wait after sent.
-	// Those that threads had begun for the old way go first, unless the move was forced.
-	holding, forced bool
-	wait            time.Duration
-	held            []*sendBatch
-	// They also wait for the batches of the last tunnel's sender, left, that are numbered below leftEnd. A thread may be off its core for any time.
-	left    *sender
-	leftEnd uint64
-
-	// While draining, only Drained or a forced move ends the hold. The tests are sealed ahead of all
-	// that is held, so that none can push it out of the peer's window. tested is when the first left, and cut
-	// says that they have had their turn. From then until the hold ends, the old way's data takes the new path, and waits in former if it is an earlier tunnel's.
-	draining, cut    bool
-	tests, former    []*sendBatch
-	tested, nextTest mono.Time
-	drained          uint64 // the serial of the tunnel that the tests are on
-	relayed          bool   // whether they take a relay
-}
-
-// route returns the queue that a batch waits in, or nil if it is too late for it.
-func (pc *pacer) route(c *sendBatch) *[]*sendBatch {
-	h := &pc.migration
-	current := c.leg.lane.tunnel.serial == h.tunnel
-	// A relay frame belongs to its tunnel, whichever is primary. So it is never too late, but it waits for that tunnel's drain if it can take the new path.
-	follows := h.cut && c.leg.lane.tunnel.serial == h.drained && h.path.Relay == nil
-	ordered := c.isData() && h.tunnel != 0 && (current || follows || wire.Subtype(c.Data[1]) != wire.SubtypeRelayFrame)
-	former := ordered && (!current || c.path != h.path)
-	switch {
-	case former && h.cut:
-		if c.path = h.path; !current {
-			return &h.former
-		}
-		return &h.held
-	case former && (!h.holding || h.forced):
-		return nil
-	case !former && current && h.holding: // messages too, or their counters would push the held data out of the window
-		return &h.held
-	}
-	return &pc.queue
-}
-
-func (c *sendBatch) isData() bool { return wire.Type(c.Data[0]&0x0f) == wire.TypeData }
-
-// begin starts a move. What an unfinished one holds has never left, so it can take the newest path.
-func (h *migration) begin(tunnel uint64, to Path, wait time.Duration, forced bool) {
-	if tunnel != h.tunnel {
-		h.former, h.held = append(h.former, h.held...), nil
-	}
-	for _, b := range slices.Concat(h.former, h.held) {
-		if b.path == h.path {
-			b.path = to
-		}
-	}
-	h.tunnel, h.path, h.holding, h.forced, h.wait = tunnel, to, true, forced, wait
-	h.cut = h.cut && h.draining
-	if forced {
-		h.left = nil
-	}
-}
-
-// awaitBatches has the next move's hold last until s has passed on those below end.
-func (pc *pacer) awaitBatches(s *sender, end uint64) {
-	pc.mu.Lock()
-	defer pc.mu.Unlock()
-	pc.migration.left, pc.migration.leftEnd = s, end
-}
+// A Nebula peer's pacer keeps its data in order when that changes path or tunnel. These are the steps that also need its keys.
 
 // handOn calls replace, which gives a Nebula peer's data to another tunnel than t. What threads have begun on t still goes first.
 func (t *Tunnel) handOn(replace func()) {
 	s, pc := t.nebula.tx, &t.peer.pacer
-	pc.awaitBatches(s, s.limit)
+	pc.Await(&s.line, s.limit)
 	replace()
 	t.plane.awaitStamps()
 	end := s.next.Load()
 	if end >= s.limit { // so some numbers have no batch
 		end = 0
 	}
-	pc.awaitBatches(s, end)
-}
-
-// keepTests takes the batch of a drain's tests, which divides the old way's datagrams from the new way's.
-func (h *migration) keepTests(c *sendBatch, datagrams [][]byte) {
-	if !h.draining {
-		return
-	}
-	h.holding, h.cut, h.tests, h.drained = true, true, nil, c.leg.lane.tunnel.serial
-	for _, d := range datagrams {
-		test := &sendBatch{count: 1, path: c.path, leg: c.leg}
-		test.Add(d)
-		h.tests = append(h.tests, test)
-	}
-}
-
-// sendTest is called while nothing for the old way is queued, and returns when the next test is due.
-func (w *writer) sendTest(h *migration, now mono.Time) mono.Time {
-	if len(h.tests) > 0 && now >= h.nextTest {
-		w.emit(h.tests[0], now)
-		h.tests, h.tested, h.nextTest = h.tests[1:], cmp.Or(h.tested, now), now.Add(h.drain+drainTestGap)
-	}
-	if len(h.tests) == 0 {
-		return mono.Never
-	}
-	return h.nextTest
-}
-
-func (h *migration) endDrain() {
-	h.draining, h.tests, h.tested, h.nextTest, h.wait = false, nil, 0, 0, 0
-}
-
-// migrate gives the peer's data to the tunnel with a serial, or with 0 to none.
-func (pc *pacer) migrate(tunnel uint64, to Path) {
-	pc.mu.Lock()
-	defer pc.mu.Unlock()
-	h := &pc.migration
-	wait := h.drain
-	if to == h.path && !h.holding {
-		wait = threadDrain
-	}
-	h.begin(tunnel, to, wait, false)
+	pc.Await(&s.line, end)
 }
 
 // SetDrain tells the plane the longest that a datagram is expected to take to reach a Nebula peer.
 func (t *Tunnel) SetDrain(d time.Duration) {
 	t.transit.Store(int64(d))
-	pc := &t.peer.pacer
-	pc.mu.Lock()
-	defer pc.mu.Unlock()
-	pc.migration.drain = d
+	t.peer.pacer.SetTransit(d)
 }
 
 // SetPath changes the tunnel's primary path. While data flows to a Nebula peer, only a Drain before it keeps the order for certain.
 func (t *Tunnel) SetPath(to Path) {
 	if t.Primary() && to != t.Path() {
-		t.peer.pacer.migrate(t.serial, to)
+		t.peer.pacer.Move(t.serial, to)
 	}
 	t.path.Store(&to)
 }
@@ -183,14 +44,12 @@ func (t *Tunnel) Drain(label wire.Label, now mono.Time) {
 	own, pc := &t.plane.own, &t.peer.pacer
 	own.mu.Lock()
 	defer own.mu.Unlock()
-	pc.mu.Lock()
-	pc.migration.draining, pc.migration.cut, pc.migration.relayed = true, false, t.Path().Relay != nil
-	pc.mu.Unlock()
-	c := own.out.begin(t.nebula.tx, drainTests, t.path.Load())
+	pc.BeginDrain(t.Path())
+	c := own.out.begin(t.nebula.tx, single.DrainTests, t.path.Load())
 	if c == nil {
 		return
 	}
-	for i := range uint64(drainTests) {
+	for i := range uint64(single.DrainTests) {
 		own.out.seal(t.nebula.tx, c, wire.Header{Type: wire.TypeTest, Index: t.base.remote, Counter: c.first + i}, label.Body())
 	}
 	c.drains = true
@@ -202,17 +61,13 @@ func (t *Tunnel) Drain(label wire.Label, now mono.Time) {
 func (t *Tunnel) Drained(now mono.Time) {
 	own, pc := &t.plane.own, &t.peer.pacer
 	own.mu.Lock()
-	pc.mu.Lock()
-	took, relayed := now.Sub(cmp.Or(pc.migration.tested, now))+rerouteDelay, pc.migration.relayed
-	pc.migration.endDrain()
-	pc.migration.sent, pc.migration.wait = now, readBatch
-	pc.refill(now)
-	own.out.drainOrWait(pc, now)
-	pc.mu.Unlock()
+	drain := pc.Drained(own.out.paced(), now)
+	t.plane.follow(drain.Verdict)
 	own.mu.Unlock()
 	t.nebula.rx.mu.Lock()
 	defer t.nebula.rx.mu.Unlock()
-	if sequence := &t.nebula.rx.sequence; !relayed || t.Path().Relay != nil || sequence.Waiting() == 0 { // or the peer has left the relay first, and that wait stands
+	if sequence := &t.nebula.rx.sequence; !drain.Relayed || t.Path().Relay != nil || sequence.Waiting() == 0 { // or the peer has left the relay first, and that wait stands
+		took := drain.Took + rerouteDelay
 		sequence.ExpectReordering(took, now.Add(2*took))
 	}
 }
@@ -227,18 +82,7 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 	var due []*tail
 	if t.Primary() {
 		due = ts.choose(now, func(k *tail) bool { return k.leg == t.nebula.tx && k.sent >= since })
-		pc.mu.Lock()
-		wait := pc.migration.drain
-		if !delivers && len(due) == 0 { // a tail must not pass the packets before it, which may yet arrive
-			wait = 0
-		}
-		if h := &pc.migration; h.draining { // what it holds was sealed before the skip, and would pass the stragglers
-			t.plane.discard(slices.Concat(h.former, h.held))
-			h.former, h.held = nil, nil
-			h.endDrain()
-		}
-		pc.migration.begin(t.serial, to, wait, !delivers)
-		pc.mu.Unlock()
+		t.plane.drop(DropLate, pc.FailOver(t.serial, to, delivers, len(due) > 0))
 	}
 	own.out.repeat(to, due, now)
 	for i := range ts.kept {
@@ -249,7 +93,7 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 	ts.mu.Unlock()
 	// Nebula counts the skip as loss, so an idle tunnel is spared it.
 	if t.MayStraggle(now) {
-		own.out.skip(t, nebulaWindow, now)
+		own.out.skip(t, single.Window, now)
 	}
 	t.path.Store(&to)
 }
@@ -264,13 +108,13 @@ func (t *Tunnel) MayStraggle(now mono.Time) bool {
 }
 
 // LeaveFirstWindow must precede the first relay frame to Nebula 1.9 or older, which
-// admits one with a counter below firstWindow however far its window has been moved.
+// admits one with a counter below single.FirstWindow however far its window has been moved.
 func (t *Tunnel) LeaveFirstWindow(now mono.Time) {
 	own := &t.plane.own
 	own.mu.Lock()
 	defer own.mu.Unlock()
-	if next := t.nebula.tx.next.Load(); next < firstWindow {
-		own.out.skip(t, int(firstWindow-next), now)
+	if next := t.nebula.tx.next.Load(); next < single.FirstWindow {
+		own.out.skip(t, int(single.FirstWindow-next), now)
 	}
 }
 

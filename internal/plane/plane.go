@@ -45,6 +45,7 @@ import (
 	"laneway/internal/replies"
 	"laneway/internal/route"
 	"laneway/internal/seal"
+	"laneway/internal/single"
 	"laneway/internal/underlay"
 )
 
@@ -126,7 +127,7 @@ type Plane struct {
 	own     ownSender
 	timers  holdTimers
 	wakeups wakeups
-	pacers  pacers
+	pacers  single.Pacers[*sender]
 	streams hostStreams
 	early   early
 	strays  []mono.Instant // when EventUnknownIndex was last raised, by index
@@ -158,7 +159,7 @@ func (p *Plane) NewIO() IO { return p.cfg.NewIO() }
 
 // LimitTables holds each table of packets to so many bytes, which must be several of the longest. It may be called from any goroutine.
 func (p *Plane) LimitTables(bytes int) {
-	for _, m := range []*bound.Memory{&p.memory, &p.guard.Memory, &p.frameGuard.Memory, &p.streams.kept.Memory, &p.streams.held.Memory} {
+	for _, m := range []*bound.Memory{&p.memory, &p.pacers.Memory, &p.guard.Memory, &p.frameGuard.Memory, &p.streams.kept.Memory, &p.streams.held.Memory} {
 		m.Set(bytes)
 	}
 }

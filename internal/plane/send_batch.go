@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"laneway/internal/seal"
+	"laneway/internal/single"
 )
 
 // sendBatch is sealed datagrams with consecutive sequence numbers, for one path. It leaves as one or more GSO batches.
@@ -11,7 +12,7 @@ type sendBatch struct {
 	first  uint64
 	count  int
 	path   Path
-	pacer  *pacer // nil for a Laneway peer
+	pacer  *single.Pacer[*sender] // nil for a Laneway peer
 	leg    *sender
 	tails  []tailNote
 	drains bool // it holds the tests of Tunnel.Drain

@@ -94,7 +94,7 @@ type writer struct {
 	nonce seal.Nonce
 	now   mono.Time // of the call that is sending
 	spare []*sendBatch
-	inner [][]byte // scratch, for the datagrams of a relayed or paced batch
+	inner [][]byte // scratch, for the datagrams of a relayed batch
 	// framedOn took this thread's last relay frames.
 	framedOn *sender
 	streamWriter
@@ -167,23 +167,23 @@ func (w *writer) write(c *sendBatch, now mono.Time) {
 		w.pace(c, now)
 		return
 	}
-	w.emit(c, now)
+	w.emit(c.leg, &c.path, &c.Batch, c.count, now)
 }
 
-// emit sends c now, by its relay if it has one.
-func (w *writer) emit(c *sendBatch, now mono.Time) {
-	if c.path.Relay != nil {
-		w.inner = c.Datagrams(w.inner[:0])
+// emit sends count datagrams of s now, by their path's relay if it has one.
+func (w *writer) emit(s *sender, path *Path, sealed *seal.Batch, count int, now mono.Time) {
+	if path.Relay != nil {
+		w.inner = sealed.Datagrams(w.inner[:0])
 		inner := w.inner
-		w.frame(relayOf(&c.path), c.path.Channel, inner, now)
+		w.frame(relayOf(path), path.Channel, inner, now)
 		clear(inner)
 		return
 	}
-	if c.leg.lane.tunnel.forbids(&c.path) {
-		w.plane.drop(DropForbidden, c.count)
+	if s.lane.tunnel.forbids(path) {
+		w.plane.drop(DropForbidden, count)
 		return
 	}
-	w.transmit(&c.path, c.Finish(), now)
+	w.transmit(path, sealed.Finish(), now)
 }
 
 func (w *writer) transmit(path *Path, gsos []GSOBatch, now mono.Time) {

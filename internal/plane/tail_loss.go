@@ -11,6 +11,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/order"
 	"laneway/internal/packet"
+	"laneway/internal/single"
 	"laneway/internal/wire"
 )
 
@@ -35,7 +36,7 @@ const (
 	nebulaCopies = 3
 	// A Nebula peer's flows cannot leave its one queue, so a retry has more. They are copySpacing counters apart, to fit its replay window.
 	retryCopies = 7
-	copySpacing = firstWindow / (retryCopies + 1)
+	copySpacing = single.FirstWindow / (retryCopies + 1)
 	// Beyond a burst of copyBurst bytes, they add at most one byte to every dataPerCopy of the peer's data.
 	copyBurst   = 32 << 10
 	dataPerCopy = 8
@@ -179,7 +180,7 @@ func (w *writer) writeTailed(c *sendBatch, now mono.Time) {
 // passes through Nebula's window in a few milliseconds, long before a test could show their loss.
 // Copies wait in no queue of ours, so those that would take the room of other flows are skipped.
 func (ts *tails) outrun(c *sendBatch, now mono.Time) []*tail {
-	if len(c.Data) == 0 || !c.isData() {
+	if !single.IsData(c.Data) {
 		return nil
 	}
 	ts.copyDebt = max(0, ts.copyDebt-len(c.Data)/dataPerCopy)

@@ -11,6 +11,7 @@ import (
 	"laneway/internal/index"
 	"laneway/internal/mono"
 	"laneway/internal/place"
+	"laneway/internal/single"
 	"laneway/internal/wire"
 )
 
@@ -94,8 +95,8 @@ type nebulaSession struct {
 	send, recv secret
 	// cameBefore and lostBefore are its Gaps in earlier processes.
 	cameBefore, lostBefore uint32
-	long                   longCame
-	intake                 intake
+	long                   single.LongCame
+	intake                 single.Intake
 	unproved               bool // see SetUnproved; it belongs to the control goroutine
 	// takenUp is when the peer was first known to have it.
 	takenUp mono.Instant
@@ -126,7 +127,7 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	}
 	p.added++
 	t := &Tunnel{
-		plane: p, peer: p.peers.join(spec.Addrs[0], &p.streams), serial: p.added, addrs: slices.Clone(spec.Addrs),
+		plane: p, peer: p.join(spec.Addrs[0]), serial: p.added, addrs: slices.Clone(spec.Addrs),
 		filter: spec.Peer, initiator: spec.Initiator, offer: spec.Offer, nebula: nebulaSession{send: spec.Send, recv: spec.Recv},
 	}
 	t.replaces = t.peer.primary.Load() != nil

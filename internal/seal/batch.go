@@ -76,12 +76,21 @@ func (c *Batch) Finish() []GSOBatch {
 	return c.gsos
 }
 
-// Datagrams appends each datagram to dst.
-func (c *Batch) Datagrams(dst [][]byte) [][]byte {
+// All yields each datagram.
+func (c *Batch) All(yield func([]byte) bool) {
 	for _, t := range c.cuts {
 		for i := t.start; i < t.end; i += t.segment {
-			dst = append(dst, c.Data[i:min(i+t.segment, t.end)])
+			if !yield(c.Data[i:min(i+t.segment, t.end)]) {
+				return
+			}
 		}
+	}
+}
+
+// Datagrams appends each to dst.
+func (c *Batch) Datagrams(dst [][]byte) [][]byte {
+	for d := range c.All {
+		dst = append(dst, d)
 	}
 	return dst
 }

@@ -1,4 +1,4 @@
-package plane
+package single
 
 import (
 	"sync/atomic"
@@ -17,14 +17,14 @@ const (
 	// intakeBurst of data may come at once, and no less than minIntakeBurst bytes.
 	intakeBurst    = 20 * time.Millisecond
 	minIntakeBurst = 6000
-	// A segment after intakeSilence may be the retry of one that never came.
-	intakeSilence = idleGap / 2
+	// A segment after intakeSilence may be the retry of one that never came. It is half of Linux's least timeout.
+	intakeSilence = 100 * time.Millisecond
 	// maxIntakeFlows bounds the flows that a tunnel's intake knows. One more makes it forget them all, which spares the next segment of each.
 	maxIntakeFlows = 1024
 )
 
-// intake limits what Nebula's session delivers. Its receiver's lock guards all but the atomics.
-type intake struct {
+// Intake limits what Nebula's session delivers. Refuses is for one thread at a time.
+type Intake struct {
 	// rate is in bytes a second, or 0 for no limit.
 	rate    atomic.Uint64
 	refused atomic.Uint32
@@ -40,11 +40,14 @@ type intakeFlow struct {
 	passed mono.Time
 }
 
-// SetIntake limits a Nebula peer's TCP, so that all its data comes to some bytes a second. 0 lifts the limit.
-func (t *Tunnel) SetIntake(rate float64) { t.nebula.intake.rate.Store(uint64(rate)) }
+// SetRate limits the peer's TCP, so that all its data comes to some bytes a second. 0 lifts the limit.
+func (in *Intake) SetRate(rate float64) { in.rate.Store(uint64(rate)) }
 
-// refuses takes each inner packet, and when it arrived.
-func (in *intake) refuses(b []byte, arrived mono.Time) bool {
+// Refused counts the segments that were over the rate.
+func (in *Intake) Refused() uint32 { return in.refused.Load() }
+
+// Refuses takes each inner packet, and when it arrived.
+func (in *Intake) Refuses(b []byte, arrived mono.Time) bool {
 	rate := float64(in.rate.Load())
 	if rate == 0 {
 		in.flows = nil
@@ -61,9 +64,9 @@ func (in *intake) refuses(b []byte, arrived mono.Time) bool {
 }
 
 // spares reports whether a packet is delivered. With no room, all are but a transfer's new segments.
-func (in *intake) spares(b []byte, room bool) bool {
+func (in *Intake) spares(b []byte, room bool) bool {
 	s := offload.Super{Data: b}
-	if len(b) < longPacket || packet.Parse(b, &s.Info) != nil || s.Info.Proto != packet.TCP || s.Info.FirstFragment || s.Info.LaterFragment {
+	if len(b) < LongPacket || packet.Parse(b, &s.Info) != nil || s.Info.Proto != packet.TCP || s.Info.FirstFragment || s.Info.LaterFragment {
 		return true
 	}
 	f, known := in.flows[s.Info.Flow]
