@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laneway/internal/hop"
 	"laneway/internal/mono"
 	"laneway/internal/order"
 	"laneway/internal/packet"
@@ -16,14 +17,8 @@ import (
 	"laneway/internal/wire"
 )
 
-const (
-	// roamGap spaces out one tunnel's EventRoamed.
-	roamGap = 20 * time.Millisecond
-	// hopSkew is how long a relayed tunnel waits for the frames of its old hop, which are read from another socket.
-	hopSkew = 10 * time.Millisecond
-	// rerouteDelay is how much longer the old way back may become while the peer is leaving it.
-	rerouteDelay = 100 * time.Millisecond
-)
+// roamGap spaces out one tunnel's EventRoamed.
+const roamGap = 20 * time.Millisecond
 
 // receiver is one key's receiving half: a leg, Nebula's session or lane control.
 type receiver struct {
@@ -188,9 +183,9 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		}
 		if d.from.Relay != nil && carriesData(d.Header) {
 			if ahead && from.Relay != nil && d.from.Relay != from.Relay {
-				wait := hopSkew
-				if hop := HopOf(d.from); !hop.Laneway() && oneWay(d.from, *from) { // a Nebula relay does not wait for its old hop, which may be on a longer path
-					wait = rerouteDelay
+				wait := hop.Skew
+				if !HopOf(d.from).Laneway() && oneWay(d.from, *from) { // a Nebula relay does not wait for its old hop, which may be on a longer path
+					wait = hop.RerouteDelay
 				}
 				r.sequence.ExpectReordering(wait, now.Add(wait))
 			}
@@ -204,7 +199,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		} else if from.Relay != nil && d.from.Relay == nil { // Nebula leaves a relay without waiting for what is on it
 			// It stays there after a request, and a gap before that is more often a request that was lost.
 			if ahead && (d.Type != wire.TypeTest || d.Subtype != wire.SubtypeTestRequest) {
-				wait := min(time.Duration(t.transit.Load())+hopSkew, stallDelay)
+				wait := min(time.Duration(t.transit.Load())+hop.Skew, stallDelay)
 				r.sequence.ExpectReordering(wait, now.Add(wait))
 			}
 			if d.Type == wire.TypeData {
@@ -275,7 +270,7 @@ func (r *receiver) noteFrame(d *datagram, ahead bool, now mono.Time) {
 	}
 	moved := d.relay != nil || !r.lane.tunnel.Laneway()
 	if r.from.Addr.IsValid() && (moved || ahead) {
-		r.sequence.ExpectReordering(rerouteDelay, now.Add(rerouteDelay))
+		r.sequence.ExpectReordering(hop.RerouteDelay, now.Add(hop.RerouteDelay))
 	}
 	if moved {
 		r.from = d.from
@@ -361,11 +356,12 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 		in.plane.deadEnd(d, d.Index, now)
 		return
 	}
-	if (d.relay.overtaken(d) || d.overtakenOnAnotherHop() || d.relay.form.overtaken(nebulaForm, now)) && !onward.hop.Laneway() { // which would deliver it out of order
+	frame := d.asFrame()
+	if d.relay.Overtaken(&frame, now) && !onward.hop.Laneway() { // which would deliver it out of order
 		in.dropLate(d.rx.lane.tunnel, 1, now)
 		return
 	}
-	if (!onward.hop.Laneway() || !d.relay.hop.Laneway()) && !d.relay.inner.passes(d.body, &onward.inner, now) {
+	if (!onward.hop.Laneway() || !frame.Laneway) && !d.relay.Passes(d.body, &onward.Entry, now) {
 		return
 	}
 	if onward != in.onward || d.relay != in.entry {
@@ -380,7 +376,7 @@ func (in *Inbound) forward(now mono.Time) {
 	if len(in.frames) > 0 {
 		in.forwardOn(in.onward, 0, in.frames, now)
 		if !in.entry.hop.Laneway() { // which changes hop only after a drain
-			in.entry.way.passed(in.entry, in.frames, in.entry.from)
+			in.entry.Passed(in.frames)
 		}
 	}
 	in.entry, in.onward, in.frames = nil, nil, in.frames[:0]

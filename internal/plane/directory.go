@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"laneway/internal/claim"
+	"laneway/internal/hop"
 	"laneway/internal/mono"
 	"laneway/internal/replies"
 	"laneway/internal/single"
@@ -24,7 +25,7 @@ type peer struct {
 	notices  replies.Notices[*Tunnel]
 	primary  atomic.Pointer[Tunnel] // changed under the directory's lock
 	tunnels  int                    // belongs to the control goroutine
-	ways     ways
+	ways     hop.Ways[*Relay]
 	// bypassEnds is mono.Never during a Bypass, and afterwards when its last reset is due.
 	bypassEnds mono.Instant
 }

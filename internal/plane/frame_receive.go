@@ -275,12 +275,12 @@ func (in *Inbound) passOn(r *Relay, channel uint8, datagrams [][]byte, now mono.
 	switch onward := r.nextHop(); {
 	case onward == nil:
 		r.hop.dropData(DropNoRelay, len(datagrams), now)
-	case !onward.hop.Laneway() && r.form.overtaken(laneForm, now):
+	case !onward.hop.Laneway() && r.LaneFrameOvertaken(now):
 		r.hop.dropData(DropLate, len(datagrams), now)
 	default:
 		r.hop.peer.dropping.end()
 		if !onward.hop.Laneway() {
-			r.inner.passes(datagrams[len(datagrams)-1], &onward.inner, now) // as all from a Laneway do
+			r.Passes(datagrams[len(datagrams)-1], &onward.Entry, now) // as all from a Laneway do
 		}
 		in.forwardOn(onward, channel, datagrams, now)
 	}

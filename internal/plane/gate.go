@@ -83,7 +83,7 @@ func (d *directory) state(addr netip.Addr, now mono.Time) (gateState, *Tunnel) {
 		return gateNoTunnel, nil
 	}
 	if path := t.route(); path.Relay != nil {
-		entry, held := relayOf(path).inUse(now)
+		entry, held := relayOf(path).InUse(now)
 		if held {
 			return gateRelayShut, nil
 		}

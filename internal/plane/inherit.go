@@ -292,24 +292,10 @@ func (sv *Saver) lane(l *Lane) handover.Lane {
 	return saved
 }
 
-// Newest returns the highest counter of the frames that r has passed on.
-func (r *Relay) Newest() uint64 { return r.newest }
-
-// Inherit takes what Newest returned in another process.
-func (r *Relay) Inherit(newest uint64) { r.newest = newest }
-
-// SaveInner returns what InheritInner needs in another process.
-func (r *Relay) SaveInner(now mono.Time) handover.Inner {
-	inner := r.Inner()
-	return handover.Inner{Index: uint32(inner.Index), Called: inner.Called, DataAge: r.inner.data.Age(now)}
-}
-
-// InheritInner takes what SaveInner returned.
-func (r *Relay) InheritInner(saved handover.Inner, now mono.Time) {
-	if saved.Index != 0 {
-		r.SetInner(Inner{Index: wire.Index(saved.Index), Called: saved.Called})
-		r.inner.data.SetAge(saved.DataAge, now)
-	}
+// InheritHold goes on with what Held returned in another process.
+func (r *Relay) InheritHold(datagrams [][]byte, now mono.Time) {
+	r.Hold(now)
+	r.InheritHeld(datagrams)
 }
 
 // Inherit continues another process's generations, and the datagrams that it had begun to read. It comes before any tunnel is added.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"laneway/internal/hop"
 	"laneway/internal/mono"
 	"laneway/internal/single"
 	"laneway/internal/wire"
@@ -67,7 +68,7 @@ func (t *Tunnel) Drained(now mono.Time) {
 	t.nebula.rx.mu.Lock()
 	defer t.nebula.rx.mu.Unlock()
 	if sequence := &t.nebula.rx.sequence; !drain.Relayed || t.Path().Relay != nil || sequence.Waiting() == 0 { // or the peer has left the relay first, and that wait stands
-		took := drain.Took + rerouteDelay
+		took := drain.Took + hop.RerouteDelay
 		sequence.ExpectReordering(took, now.Add(2*took))
 	}
 }

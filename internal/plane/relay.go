@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"laneway/internal/flowcount"
+	"laneway/internal/hop"
 	"laneway/internal/mono"
 	"laneway/internal/turn"
 	"laneway/internal/underlay"
@@ -15,24 +16,16 @@ import (
 
 // Relay is one end of one hop of a relayed pair.
 type Relay struct {
+	hop.Entry[*Relay]
 	hop    *Tunnel
 	name   underlay.Relay // what a Path holds of it
-	remote atomic.Uint32
-	target netip.Addr // the host beyond the relay, as the hop's peer also names it
+	target netip.Addr     // the host beyond the relay, as the hop's peer also names it
 
 	// forwards says that we are the relay, and onward is then the other hop.
 	forwards atomic.Bool
 	onward   atomic.Pointer[Relay]
 	used     mono.Instant
 	heard    atomic.Bool
-	handoff  atomic.Pointer[handoff]
-	// newest is the highest counter of the frames that have been passed on, and from is where that one came from.
-	// The lock of the hop's receiver guards them.
-	newest uint64
-	from   Path
-	form   lastForm
-	inner  innerTunnel
-	way    *way
 	// commits orders the threads that have opened its frames. ticketed says that the one with that lock has its place.
 	commits  turn.Tickets
 	ticketed bool
@@ -45,9 +38,9 @@ type Relay struct {
 func (p *Plane) AddRelay(hop *Tunnel, target netip.Addr, local wire.Index) (*Relay, error) {
 	r := &Relay{hop: hop, target: target}
 	r.name = underlay.Relay{Index: local, Entry: r}
-	hop.peer.ways.join(r)
+	hop.peer.ways.Join(&r.Entry, r, target)
 	if err := p.relays.Put(local, r); err != nil {
-		hop.peer.ways.leave(r)
+		hop.peer.ways.Leave(&r.Entry)
 		return nil, err
 	}
 	hop.relays = append(hop.relays, r)
@@ -59,10 +52,10 @@ func (p *Plane) RemoveRelay(r *Relay) {
 	p.relays.Remove(r.name.Index, r)
 	r.SetRemote(0)
 	r.ForwardTo(nil)
-	r.discardHeld()
+	p.drop(DropNoRelay, r.DiscardHeld())
 	if i := slices.Index(r.hop.relays, r); i >= 0 {
 		r.hop.relays = slices.Delete(r.hop.relays, i, i+1)
-		r.hop.peer.ways.leave(r)
+		r.hop.peer.ways.Leave(&r.Entry)
 	}
 }
 
@@ -78,9 +71,6 @@ func relayOf(path *Path) *Relay { return path.Relay.Entry.(*Relay) }
 // HopOf returns the tunnel that carries a relayed path's frames.
 func HopOf(path Path) *Tunnel { return relayOf(&path).hop }
 
-// SetRemote sets the index that our frames carry. Nothing is sent until it is set.
-func (r *Relay) SetRemote(i wire.Index) { r.remote.Store(uint32(i)) }
-
 // ForwardTo passes arriving frames on through another entry, or with nil drops
 // them. Until it is called, what they hold is for this host.
 func (r *Relay) ForwardTo(onward *Relay) {
@@ -93,45 +83,26 @@ func (r *Relay) ForwardTo(onward *Relay) {
 
 // nextHop returns the entry that r's frames are passed on through, or nil if they lead nowhere.
 func (r *Relay) nextHop() *Relay {
-	if onward := r.onward.Load(); onward != nil && onward.remote.Load() != 0 {
+	if onward := r.onward.Load(); onward != nil && onward.Remote() != 0 {
 		return onward
 	}
 	return nil
 }
 
-// The forms of a frame.
-const (
-	nebulaForm = iota
-	laneForm
-)
-
-// lastForm is that of an entry's frames. It changes when a Hello is heard, and no counter orders one form against the other.
-type lastForm struct {
-	form    atomic.Uint32
-	changed mono.Instant
+// asFrame is for a datagram whose relay is set.
+func (d *datagram) asFrame() hop.Frame {
+	return hop.Frame{Counter: d.Counter, Body: d.body, From: d.from, Stamp: d.stamp, Laneway: d.relay.hop.Laneway()}
 }
 
-// overtaken takes a frame, and reports whether it may have been sent before the last change.
-func (l *lastForm) overtaken(form uint32, now mono.Time) bool {
-	if l.form.Load() == form {
-		return false
-	}
-	if changed := l.changed.Get(); changed != 0 && now.Sub(changed) < arrived {
-		return true
-	}
-	l.changed.Touch(now)
-	l.form.Store(form)
-	return false
+// changesHop reports whether d is a Nebula's frame whose way has last taken another entry.
+func (d *datagram) changesHop() bool {
+	return d.relay != nil && d.relay.ChangesHop() && !d.relay.hop.Laneway()
 }
 
-// overtaken takes a frame in Nebula's form that is to be passed on, and reports whether a later one of r's has been. A Nebula's threads
-// send the frames of different flows out of turn, so from a Nebula only one that came by another path counts.
-func (r *Relay) overtaken(d *datagram) bool {
-	if d.Counter < r.newest {
-		return r.hop.Laneway() || d.from != r.from
-	}
-	r.newest, r.from = d.Counter, d.from
-	return false
+// turnAmongHops returns until when d is set aside for earlier frames on another hop, or 0.
+func (d *datagram) turnAmongHops() mono.Time {
+	f := d.asFrame()
+	return d.relay.Turn(&f)
 }
 
 // LastUsed returns when a frame was last sent or received.
@@ -184,14 +155,17 @@ func (w *writer) frame(r *Relay, channel uint8, datagrams [][]byte, now mono.Tim
 	sealing := &r.hop.peer.frames.sealing
 	sealing.RLock()
 	defer sealing.RUnlock()
-	if r = w.divert(r, datagrams, now); r != nil {
-		w.frameNow(r, channel, datagrams, now)
+	d := r.Divert(datagrams, func(via *Relay, overdue [][]byte) { w.frameNow(via, 0, overdue, now) }, now)
+	if d.Via != nil {
+		w.frameNow(d.Via, channel, datagrams, now)
+	} else {
+		w.plane.drop(DropNoRelay, d.Dropped)
 	}
 }
 
 // frameNow is frame, but passes any hold.
 func (w *writer) frameNow(r *Relay, channel uint8, datagrams [][]byte, now mono.Time) {
-	switch remote, path := wire.Index(r.remote.Load()), r.hop.route(); {
+	switch remote, path := r.Remote(), r.hop.route(); {
 	case remote == 0 || path.Relay != nil:
 		w.plane.drop(DropNoRelay, len(datagrams))
 		return

@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"laneway/internal/compat"
+	"laneway/internal/hop"
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
-	"laneway/internal/plane"
 )
 
 // A Nebula that loses its entry keeps the tunnel that went through it, and sends nothing that could be answered. So its relay
@@ -59,7 +59,7 @@ func (r *Manager) endInner(e *Entry, now mono.Time) {
 		for range 2 * compat.RecvErrors { // as nothing shows the loss of one
 			r.Out.RecvError(half.tunnel.Guide().Path(), half.relay.Inner().Index, now)
 		}
-		half.relay.SetInner(plane.Inner{})
+		half.relay.SetInner(hop.Inner{})
 	}
 }
 

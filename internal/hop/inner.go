@@ -1,4 +1,4 @@
-package plane
+package hop
 
 import (
 	"sync/atomic"
@@ -47,27 +47,28 @@ type Inner struct {
 }
 
 // Inner is for a forwarder's entry with a Nebula at either end.
-func (r *Relay) Inner() Inner {
-	i := &r.inner
+func (e *Entry[T]) Inner() Inner {
+	i := &e.inner
 	return Inner{Index: wire.Index(i.index.Load()), Called: innerOrigin(i.origin.Load()) == originCalled, Data: i.data.Get()}
 }
 
 // SetInner is for an entry that takes another's place, or whose tunnel has ended.
-func (r *Relay) SetInner(to Inner) {
+func (e *Entry[T]) SetInner(to Inner) {
 	origin := originUnknown
 	if to.Called {
 		origin = originCalled
 	}
-	r.inner.index.Store(uint32(to.Index))
-	r.inner.origin.Store(uint32(origin))
-	r.inner.data.Set(to.Data)
+	e.inner.index.Store(uint32(to.Index))
+	e.inner.origin.Store(uint32(origin))
+	e.inner.data.Set(to.Data)
 }
 
-// YieldCalls has r drop a message 1 while one in the opposite direction is unanswered, and younger than wait. Its sender will repeat it.
-func (r *Relay) YieldCalls(wait time.Duration) { r.inner.yield.Store(int64(wait)) }
+// YieldCalls has e drop a message 1 while one in the opposite direction is unanswered, and younger than wait. Its sender will repeat it.
+func (e *Entry[T]) YieldCalls(wait time.Duration) { e.inner.yield.Store(int64(wait)) }
 
-// passes takes a datagram, and reports whether it is to be passed on. back is the opposite direction.
-func (i *innerTunnel) passes(framed []byte, back *innerTunnel, now mono.Time) bool {
+// Passes takes a datagram that came through e, and reports whether it is to be passed on through onward.
+func (e *Entry[T]) Passes(framed []byte, onward *Entry[T], now mono.Time) bool {
+	i, back := &e.inner, &onward.inner
 	h, err := wire.ParseHeader(framed)
 	switch {
 	case err != nil:
