@@ -95,7 +95,7 @@ func (p *Plane) returnToGate(batch capped, now mono.Time) bool {
 			if s.Parse(b) == nil && isOrphan(&s.Info, new(returned.flowOf(&s.Info))) { // the cap has dropped its first
 				p.dropCapped(1)
 			} else {
-				packets = append(packets, gated{b, 1 + next.joined})
+				packets = append(packets, gated{Raw: b, Segments: 1 + next.joined})
 			}
 		}
 	}

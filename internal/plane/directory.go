@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 
 	"laneway/internal/claim"
+	"laneway/internal/gate"
 	"laneway/internal/hop"
 	"laneway/internal/mono"
 	"laneway/internal/replies"
 	"laneway/internal/single"
-	"laneway/internal/turn"
 )
 
 // peer is what outlives any one of a host's tunnels.
@@ -42,14 +42,11 @@ type directory struct {
 	peers     map[netip.Addr]*peer // by identity
 	primaries map[netip.Addr]*Tunnel
 	displaced claim.Displaced[*Tunnel]
-	gates     map[netip.Addr]*gate
-	gateBytes int
-	// watched is the gates that Expire looks at: all but those that wait only for SetPrimary.
-	watched turn.Waitlist[*gate]
+	gates     gate.Set[*Ingress]
 }
 
 func (d *directory) init() {
-	d.peers, d.primaries, d.gates = map[netip.Addr]*peer{}, map[netip.Addr]*Tunnel{}, map[netip.Addr]*gate{}
+	d.peers, d.primaries = map[netip.Addr]*peer{}, map[netip.Addr]*Tunnel{}
 	d.version.Store(1) // a new flow has 0
 }
 
@@ -118,10 +115,7 @@ func (f *flow) dropStaleRoute() {
 func (d *directory) size() (peers, waiting int) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	for _, g := range d.gates {
-		waiting += g.packets
-	}
-	return len(d.peers), waiting
+	return len(d.peers), d.gates.Size()
 }
 
 // SetPrimary makes t the tunnel that carries data to its peer, starting with any that waits.
@@ -159,10 +153,7 @@ func (d *directory) promote(t *Tunnel) (awaited bool) {
 			d.version.Add(1)
 		}
 		d.displaced.Take(d.primaries, addr, t)
-		if g := d.gates[addr]; g != nil {
-			g.asked, g.again, g.hedged, awaited = 0, 0, false, true
-			d.watched.Add(g, &g.listed)
-		}
+		awaited = d.gates.Opened(addr) || awaited
 	}
 	return awaited
 }

@@ -3,10 +3,11 @@ package plane
 import (
 	"net/netip"
 	"slices"
-	"time"
 
 	"laneway/internal/firewall"
+	"laneway/internal/gate"
 	"laneway/internal/mono"
+	"laneway/internal/offload"
 	"laneway/internal/packet"
 )
 
@@ -64,47 +65,52 @@ func (p *Plane) lastPeer(addr netip.Addr) (peer *firewall.Peer, up bool) {
 	return p.cfg.Firewall.Departed(addr), false
 }
 
-// restartPatience is how long a connection waits for a gateway that has lost its tunnel.
-const restartPatience = 1200 * time.Millisecond
-
-// overdue reports whether a gateway has been awaited for all of restartPatience.
-func (d *directory) overdue(addr netip.Addr, now mono.Time) bool {
+// awaitsGateway reports whether a flow still waits for a gateway that has no tunnel, though another could stand in.
+// That of an established connection may only be restarting.
+func (o *Outbound) awaitsGateway(via netip.Addr, established bool, now mono.Time) bool {
+	d := &o.plane.peers
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	g := d.gates[addr]
-	return g != nil && g.asked != 0 && now.Sub(g.asked) >= restartPatience
+	if established {
+		return !o.pastGate() && !d.gates.Overdue(via, now)
+	}
+	return d.gates.MayYetAnswer(via, now)
 }
 
 // callStandIns asks for tunnels to a route's other gateways, once via has had its lead.
 func (p *Plane) callStandIns(via netip.Addr, others []netip.Addr, q *Ingress, now mono.Time) {
-	if len(others) > 0 && p.peers.hedge(via, now) {
-		for _, other := range others {
-			p.await(other, q, gated{}, now)
-		}
+	if len(others) == 0 {
+		return
+	}
+	p.peers.mu.Lock()
+	due := p.peers.gates.Hedge(via, now)
+	p.peers.mu.Unlock()
+	for i := 0; due && i < len(others); i++ {
+		p.await(others[i], q, gated{}, now)
 	}
 }
 
-// rerouteDue returns when the next wait for g's gateway ends. After the last, a stand-in may still answer late. The caller holds the directory's lock.
-func (p *Plane) rerouteDue(g *gate) mono.Time {
-	if g.asked == 0 || !p.routes.Load().SharesRoute(g.addr) {
-		return mono.Never
-	}
-	for _, wait := range []time.Duration{gatewayLead, restartPatience, gatewayPatience} {
-		if due := g.asked.Add(wait); due > g.rerouted {
-			return due
-		}
-	}
-	return g.rerouted.Add(gatewayLead)
+// takeFlows removes some flows' packets from a gateway's gate, for another gateway to carry. It calls wanted with d locked.
+func (d *directory) takeFlows(addr netip.Addr, q *Ingress, wanted func(packet.Flow) bool) []gated {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.gates.Take(addr, q, func(b gated) bool {
+		var s offload.Super
+		return s.Parse(b.Raw) == nil && wanted(q.fragments.flowOf(&s.Info))
+	})
 }
 
-// reroute then does for g's packets what their flows' next would, as those may have nothing more to send until these have arrived.
-func (o *Outbound) reroute(g *gate, now mono.Time) {
+// reroute does for the packets that have waited long at a gateway's gate what their flows' next would, as those may have nothing more to send until these have arrived.
+func (o *Outbound) reroute(g *gate.Gate[*Ingress], now mono.Time) {
 	p := o.plane
-	for _, q := range p.queuesToReroute(g, now) {
+	p.peers.mu.Lock()
+	queues := p.peers.gates.Reroute(g, now)
+	p.peers.mu.Unlock()
+	for _, q := range queues {
 		var uncalled []netip.Addr
 		hasStandIn := func(f packet.Flow) bool {
 			via, others, _ := p.routes.Load().Lookup(&f)
-			others = slices.DeleteFunc(append([]netip.Addr{via}, others...), func(a netip.Addr) bool { return a == g.addr || !a.IsValid() })
+			others = slices.DeleteFunc(append([]netip.Addr{via}, others...), func(a netip.Addr) bool { return a == g.Addr() || !a.IsValid() })
 			if slices.ContainsFunc(others, func(a netip.Addr) bool { return p.peers.primaries[a] != nil }) {
 				return true
 			}
@@ -112,20 +118,8 @@ func (o *Outbound) reroute(g *gate, now mono.Time) {
 			return false
 		}
 		q.mu.Lock()
-		o.sendTaken(p.peers.takeFlows(g.addr, q, hasStandIn), func(b gated) { o.admit(q, b.raw, now) }, now)
-		p.callStandIns(g.addr, uncalled, q, now)
+		o.sendTaken(p.peers.takeFlows(g.Addr(), q, hasStandIn), func(b gated) { o.admit(q, b.Raw, now) }, now)
+		p.callStandIns(g.Addr(), uncalled, q, now)
 		q.mu.Unlock()
 	}
-}
-
-func (p *Plane) queuesToReroute(g *gate, now mono.Time) (queues []*Ingress) {
-	p.peers.mu.Lock()
-	defer p.peers.mu.Unlock()
-	if p.rerouteDue(g) <= now {
-		g.rerouted = now
-		for _, line := range g.lines {
-			queues = append(queues, line.queue)
-		}
-	}
-	return queues
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"net/netip"
 	"slices"
@@ -154,18 +153,7 @@ func (e *epoch) save() handover.Epoch {
 }
 
 // Waiting returns the packets at the gates.
-func (sv *Saver) Waiting() (saved []handover.Waiting) {
-	for _, addr := range slices.SortedFunc(maps.Keys(sv.peers.gates), netip.Addr.Compare) {
-		w := handover.Waiting{Addr: addr}
-		for _, line := range sv.peers.gates[addr].lines {
-			for _, b := range line.packets {
-				w.Packets = append(w.Packets, b.raw)
-			}
-		}
-		saved = append(saved, w)
-	}
-	return saved
-}
+func (sv *Saver) Waiting() []handover.Waiting { return sv.peers.gates.Save() }
 
 // InheritWaiting has their tunnels made or validated. It follows InheritTunnel, and comes before the device is read.
 func (p *Plane) InheritWaiting(saved []handover.Waiting, now mono.Time) {
@@ -178,7 +166,7 @@ func (p *Plane) InheritWaiting(saved []handover.Waiting, now mono.Time) {
 			var s offload.Super
 			if s.Parse(b) == nil {
 				key := p.inheritedFlowOf(&s.Info, &pieces)
-				p.await(w.Addr, p.ingressOf(&key), gated{b, s.Segments()}, now)
+				p.await(w.Addr, p.ingressOf(&key), gated{Raw: b, Segments: s.Segments()}, now)
 			}
 		}
 	}

@@ -272,7 +272,7 @@ func (o *Outbound) findTunnel(q *Ingress, f *flow, it *item, key *packet.Flow, r
 	addr, established := p.gatewayOf(&it.Info, via, others, now)
 	reached := p.peers.inReach(addr, via, others)
 	addr, f.visiting = reached, established && reached != addr
-	b := gated{raw, it.Segments()}
+	b := gated{Raw: raw, Segments: it.Segments()}
 	switch t, passes := p.peers.lookup(addr, q, now); {
 	case t == nil:
 	case passes || o.pastGate():
@@ -284,12 +284,9 @@ func (o *Outbound) findTunnel(q *Ingress, f *flow, it *item, key *packet.Flow, r
 		via, others = addr, append([]netip.Addr{via}, others...)
 	}
 	standIn := p.peers.anyPrimary(others)
-	switch {
-	case standIn == nil:
+	if standIn == nil {
 		p.callStandIns(via, others, q, now)
-	case established && !o.pastGate() && !p.peers.overdue(via, now): // its gateway may only be restarting
-		standIn = nil
-	case !established && p.peers.mayYetAnswer(via, now):
+	} else if o.awaitsGateway(via, established, now) {
 		standIn = nil
 	}
 	if standIn == nil && !o.pastGate() {

@@ -146,6 +146,7 @@ func New(cfg Config) *Plane {
 	p.routes.Store(cfg.Routes)
 	p.epochs.current = &epoch{id: max(1, cfg.Epoch)}
 	p.peers.init()
+	p.peers.gates.Host = p.gateHost()
 	p.strays = make([]mono.Instant, strayBuckets)
 	p.own.out = p.NewOutbound(cfg.NewIO())
 	p.timers.in = p.NewInbound(cfg.NewIO())
