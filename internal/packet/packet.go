@@ -127,3 +127,6 @@ func tcpHeaderAt(b []byte) (l4 int, ok bool) {
 	}
 	return l4, len(b) >= l4+TCPHeaderLen && b[proto] == TCP
 }
+
+// PortBit returns one bit of 64, which is the same for both directions of a flow.
+func (f *Flow) PortBit() uint64 { return 1 << ((f.SrcPort ^ f.DstPort) % 64) }

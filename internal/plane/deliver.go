@@ -37,7 +37,7 @@ type delivery struct {
 // Delivered counts what one Commit had for the device.
 type Delivered struct {
 	Writes int
-	ports  uint64 // each flow's portBit
+	ports  uint64 // each flow's PortBit
 }
 
 // Flows returns a lower bound on the number of flows that were written to.
@@ -112,7 +112,7 @@ func (in *Inbound) decapsulated(d *datagram, b []byte, bare bool, now mono.Time)
 	if r = in.startRun(r, d, &flow, now); r == nil {
 		return
 	}
-	d.rx.lane.tunnel.peer.tails.heard(&flow)
+	d.rx.lane.tunnel.peer.tails.Heard(&flow)
 	r.Start(b, &info, bare, in.plane.cfg.USO)
 	// Nothing can be joined to a fragment, and other flows' must not pass it.
 	if info.FirstFragment || info.LaterFragment {
@@ -222,7 +222,7 @@ func (in *Inbound) write(r *run, now mono.Time) {
 	if r.Opens == 0 {
 		r.Parts = r.Finish()
 		in.delivered.Writes++
-		in.delivered.ports |= portBit(&r.flow)
+		in.delivered.ports |= r.flow.PortBit()
 		if counts := in.plane.flowCounts.Load(); counts != nil {
 			counts.Add(flowcount.Key{Flow: r.flow, Peer: r.lane.tunnel.addrs[0]}, r.lane.number, r.packets, packetLen(r.Parts))
 		}

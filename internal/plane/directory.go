@@ -12,13 +12,14 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/replies"
 	"laneway/internal/single"
+	"laneway/internal/tail"
 )
 
 // peer is what outlives any one of a host's tunnels.
 type peer struct {
 	ranking  ranking
 	pacer    single.Pacer[*sender]
-	tails    tails
+	tails    tail.Store[*sender]
 	streams  peerStreams
 	frames   peerFrames
 	dropping dropSpell

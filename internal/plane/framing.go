@@ -54,7 +54,7 @@ func (it *item) plan(leg *sender) int {
 	}
 	sliced := (len(it.Data) >= slicesFrom || it.slice < it.SegmentLen()) && it.slice >= minSlice && it.SliceSegment() != 0
 	switch {
-	case sliced && !it.tail.keeps():
+	case sliced && !it.tail.Keeps():
 		it.framing = asSlices
 		return it.slices(len(it.Data))
 	case sliced && it.Segments() > 1:

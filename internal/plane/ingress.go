@@ -11,6 +11,7 @@ import (
 	"laneway/internal/place"
 	"laneway/internal/repair"
 	"laneway/internal/stripe"
+	"laneway/internal/tail"
 	"laneway/internal/wire"
 )
 
@@ -49,11 +50,9 @@ type flow struct {
 	passed   uint32 // and when its gate was last found open
 	leg      *sender
 	place    place.Flow
-	postIdle int    // how many more of its packets leave a tail
-	resumed  bool   // its last silence toward a Nebula peer ended with data, as TCP's retries do
-	visiting bool   // it is a connection of a bypassed gateway, which another carries
-	sentTo   uint32 // the TCP sequence number at which its last packet to a Nebula peer ended
-	merge    int    // as in its last item
+	tails    tail.Flow
+	visiting bool // it is a connection of a bypassed gateway, which another carries
+	merge    int  // as in its last item
 	backlog  *backlog
 	stream   *repair.Stream // nil unless its packets cross as one
 	ending   *ending        // nil unless that has just begun or ended

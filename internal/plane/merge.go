@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"laneway/internal/offload"
+	"laneway/internal/tail"
 	"laneway/internal/wire"
 )
 
@@ -22,7 +23,7 @@ type merge struct {
 
 // mayMerge reports whether it is TCP data that needs no datagram of its own.
 func (it *item) mayMerge() bool {
-	return (it.framing == asSlices || it.framing == asBare) && it.tail == tailUntouched && it.SliceSegment() != 0
+	return (it.framing == asSlices || it.framing == asBare) && it.tail == tail.Untouched && it.SliceSegment() != 0
 }
 
 // merge joins it to the flow's packets before it, if it can. Alone it takes so many datagrams. It returns how many more the batch now takes.

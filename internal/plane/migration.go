@@ -7,6 +7,7 @@ import (
 	"laneway/internal/hop"
 	"laneway/internal/mono"
 	"laneway/internal/single"
+	"laneway/internal/tail"
 	"laneway/internal/wire"
 )
 
@@ -76,22 +77,18 @@ func (t *Tunnel) Drained(now mono.Time) {
 // FailOver moves a Nebula peer's tunnel off a path that cannot be trusted to drain, though it is given the time if it still
 // delivers. The tails that left after since go first on the new path, as the skip puts them out of the peer's window.
 func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
-	own, ts, pc := &t.plane.own, &t.peer.tails, &t.peer.pacer
+	own := &t.plane.own
 	own.mu.Lock()
 	defer own.mu.Unlock()
-	ts.mu.Lock()
-	var due []*tail
-	if t.Primary() {
-		due = ts.choose(now, func(k *tail) bool { return k.leg == t.nebula.tx && k.sent >= since })
-		t.plane.drop(DropLate, pc.FailOver(t.serial, to, delivers, len(due) > 0))
+	if !t.Primary() {
+		since = mono.Never
 	}
-	own.out.repeat(to, due, now)
-	for i := range ts.kept {
-		if k := &ts.kept[i]; k.leg == t.nebula.tx {
-			k.unanswered = false // a later copy would be refused
+	t.peer.tails.FailOver(t.nebula.tx, since, func(due []*keptTail) {
+		if t.Primary() {
+			t.plane.drop(DropLate, t.peer.pacer.FailOver(t.serial, to, delivers, len(due) > 0))
 		}
-	}
-	ts.mu.Unlock()
+		own.out.repeat(to, due, now)
+	}, now)
 	// Nebula counts the skip as loss, so an idle tunnel is spared it.
 	if t.MayStraggle(now) {
 		own.out.skip(t, single.Window, now)
@@ -105,7 +102,7 @@ func (t *Tunnel) SetUnproved(unproved bool) { t.nebula.unproved = unproved }
 // MayStraggle reports whether data for a Nebula peer may be on its way. What is known of recent data may be a guess, or out of date.
 func (t *Tunnel) MayStraggle(now mono.Time) bool {
 	spoke := t.last.dataSpoke.Get()
-	return t.nebula.unproved || spoke != 0 && now.Sub(spoke) < tailLife
+	return t.nebula.unproved || spoke != 0 && now.Sub(spoke) < tail.Life
 }
 
 // LeaveFirstWindow must precede the first relay frame to Nebula 1.9 or older, which

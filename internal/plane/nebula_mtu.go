@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"laneway/internal/packet"
+	"laneway/internal/tail"
 	"laneway/internal/wire"
 )
 
@@ -66,8 +67,8 @@ func (it *item) planForNebula(mtu int) int {
 		return it.Segments()
 	}
 	it.framing, it.slice = asFragments, mtu
-	if it.tail != tailUntouched { // one fragment alone is of no use to TCP
-		it.tail = tailDropped
+	if it.tail != tail.Untouched { // one fragment alone is of no use to TCP
+		it.tail = tail.Dropped
 	}
 	return (it.Segments()-1)*packet.Fragments(it.SegmentLen(), &it.Info, mtu) + packet.Fragments(it.LastSegmentLen(), &it.Info, mtu)
 }

@@ -10,6 +10,7 @@ import (
 	"laneway/internal/offload"
 	"laneway/internal/packet"
 	"laneway/internal/place"
+	"laneway/internal/tail"
 	"laneway/internal/wire"
 )
 
@@ -57,7 +58,7 @@ type item struct {
 	generation uint64
 	wait       wire.Wait
 	framing    framing
-	tail       tailPlan
+	tail       tail.Plan
 	slice      int // the longest body, for the framings that slice
 	group      int // in Outbound.groups; -1 if the item is dropped
 	index      int // in Outbound.items
@@ -252,7 +253,7 @@ func (o *Outbound) route(q *Ingress, f *flow, it *item, key *packet.Flow, raw []
 	tcp := it.Info.Proto == packet.TCP
 	t := o.findTunnel(q, f, it, key, raw, now)
 	if t == nil && tcp {
-		f.postIdle = postIdlePackets // it may wait and leave a tail, which the next packet must replace
+		f.tails.Waits()
 		o.undoBackOff(q, it, now)
 	}
 	return t
@@ -419,7 +420,7 @@ func (o *Outbound) send(now mono.Time) {
 		seq := g.batch.first
 		for _, turn := range o.turns {
 			if it := &o.items[turn.item]; it.group == i {
-				if seq = o.sealItem(it, g.sender, g.batch, seq); it.tail != tailUntouched {
+				if seq = o.sealItem(it, g.sender, g.batch, seq); it.tail != tail.Untouched {
 					g.batch.noteTail(it, seq)
 				}
 			}

@@ -186,7 +186,7 @@ func (p *Plane) Sweep(now mono.Time) {
 	}
 	p.sessions.Each(func(l *Lane) {
 		if l.sweep(now); l.number == 0 {
-			l.tunnel.peer.tails.sweep(now)
+			l.tunnel.peer.tails.Sweep(now)
 			l.tunnel.peer.streams.from.Sweep(now)
 		}
 	})

@@ -15,12 +15,9 @@ import (
 // the datagram that first carried it. The receiver then treats the packet as that datagram, so it is delivered once, and in order.
 
 // sendRepeat sends a tail on its own leg, in bodies of at most mtu. It is for the control goroutine.
-func (l *Lane) sendRepeat(k *tail, mtu int, path Path, now mono.Time) {
-	own := &l.tunnel.plane.own
-	own.mu.Lock()
-	defer own.mu.Unlock()
-	o, s, size := own.out, k.leg, mtu-wire.RepeatLen
-	original, segment := k.unseal(&o.nonce)
+func (o *Outbound) sendRepeat(k *keptTail, mtu int, path Path, now mono.Time) {
+	s, l, size := k.Leg, k.Leg.lane, mtu-wire.RepeatLen
+	original, segment := unsealTail(k, &o.nonce)
 	c := o.begin(s, (len(segment)+size-1)/size, &path)
 	if c == nil {
 		return
@@ -28,7 +25,7 @@ func (l *Lane) sendRepeat(k *tail, mtu int, path Path, now mono.Time) {
 	if l.txLast != nil && s.leg < l.txLast.leg {
 		l.txEnded += uint64(c.count)
 	}
-	c.TOS = s.class | k.ecn
+	c.TOS = s.class | k.ECN
 	h := wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.PayloadRepeat, 0), Reserved: s.leg, Index: l.remote, Counter: c.first}
 	r := wire.Repeat{Counter: original.Counter, Subtype: original.Subtype, Length: uint16(len(segment))}
 	for r.Part = range slices.Chunk(segment, size) {
@@ -39,13 +36,13 @@ func (l *Lane) sendRepeat(k *tail, mtu int, path Path, now mono.Time) {
 	o.submit(s, c, now)
 }
 
-// unseal returns the header of k's last datagram, and the packet that they carry.
-func (k *tail) unseal(n *seal.Nonce) (last wire.Header, segment []byte) {
-	for b := range slices.Chunk(k.datagram, cmp.Or(k.stride, len(k.datagram))) {
+// unsealTail returns the header of k's last datagram, and the packet that they carry.
+func unsealTail(k *keptTail, n *seal.Nonce) (last wire.Header, segment []byte) {
+	for b := range slices.Chunk(k.Datagram, cmp.Or(k.Stride, len(k.Datagram))) {
 		last = must(wire.ParseHeader(b))
-		segment = must(k.leg.key.Open(segment, n.Of(&k.leg.key, last.Counter), b[wire.HeaderLen:], b[:wire.HeaderLen]))
+		segment = must(k.Leg.key.Open(segment, n.Of(&k.Leg.key, last.Counter), b[wire.HeaderLen:], b[:wire.HeaderLen]))
 	}
-	if k.stride != 0 {
+	if k.Stride != 0 {
 		segment = segment[wire.HeadLen:]
 	}
 	return last, segment

@@ -5,6 +5,7 @@ import (
 
 	"laneway/internal/seal"
 	"laneway/internal/single"
+	"laneway/internal/tail"
 )
 
 // sendBatch is sealed datagrams with consecutive sequence numbers, for one path. It leaves as one or more GSO batches.
@@ -14,7 +15,7 @@ type sendBatch struct {
 	path   Path
 	pacer  *single.Pacer[*sender] // nil for a Laneway peer
 	leg    *sender
-	tails  []tailNote
+	tails  []tail.Note
 	drains bool // it holds the tests of Tunnel.Drain
 	seal.Batch
 }

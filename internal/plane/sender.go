@@ -154,7 +154,7 @@ func (w *writer) awaitRoom(s *sender, now mono.Time) {
 
 // Serve sends a batch whose turn has come.
 func (w *writer) Serve(c *sendBatch) {
-	if len(c.tails) > 0 || c.pacer != nil && c.leg.lane.tunnel.peer.tails.urgent.Load() {
+	if len(c.tails) > 0 || c.pacer != nil && c.leg.lane.tunnel.peer.tails.Urgent() {
 		w.writeTailed(c, w.now)
 	} else {
 		w.write(c, w.now)
