@@ -7,6 +7,7 @@ import (
 	"laneway/internal/bound"
 	"laneway/internal/mono"
 	"laneway/internal/order"
+	"laneway/internal/ranking"
 	"laneway/internal/wire"
 )
 
@@ -88,9 +89,9 @@ func (in *Inbound) putInTurn(r *receiver, batch []datagram, now mono.Time) []dat
 // waitsForOthers reports whether d belongs in changeClass. It notes the arrival of a new tunnel's data that does.
 func (r *receiver) waitsForOthers(d *datagram, now mono.Time) bool {
 	t := r.lane.tunnel
-	waits := d.isNebulaData() && (len(r.aside.byClass[changeClass]) > 0 || d.mayWaitForOthers() && t.turnAmongTunnels(d, now) != 0)
+	waits := d.isNebulaData() && (len(r.aside.byClass[changeClass]) > 0 || d.mayWaitForOthers() && d.turnAmongTunnels(now) != 0)
 	if waits && !t.Ranked() {
-		t.peer.ranking.noteUnranked(&d.from, d.stamp, nebulaSkew)
+		t.peer.ranking.NoteUnranked(wayOf(&d.from), d.stamp, ranking.Skew)
 	}
 	return waits
 }
@@ -147,13 +148,13 @@ func (in *Inbound) expireAside(r *receiver, unread order.Unread, now mono.Time) 
 			turn := min(h.stamp, now)
 			switch class {
 			case changeClass:
-				turn = max(turn, t.turnAmongTunnels(&h.datagram, now))
+				turn = max(turn, h.turnAmongTunnels(now))
 			case hopClass:
 				turn = max(turn, h.turnAmongHops())
 			}
 			due := unread.Extend(turn, now)
 			if class == hopClass { // as nothing announces the frames that it waits for
-				due = min(due, now.Add(gapCheck))
+				due = min(due, now.Add(ranking.GapCheck))
 			}
 			if due > now {
 				next = min(next, due)

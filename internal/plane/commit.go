@@ -38,9 +38,6 @@ type receiver struct {
 	opened    uint64 // the generation that the last marker named
 	listed    bool   // in holdTimers
 	from      Path   // where the newest relay frame came from, or a leg's last datagram
-	// returned has the counter at which a Nebula last went back to this tunnel, and the rank of the data below it.
-	returned order.Stamp
-	dataFrom *Path // where a Nebula's data last came from, while this was its top tunnel
 	// frameTurns orders the threads that have gathered its frames.
 	frameTurns turn.Tickets
 
@@ -184,7 +181,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		if d.from.Relay != nil && carriesData(d.Header) {
 			if ahead && from.Relay != nil && d.from.Relay != from.Relay {
 				wait := hop.Skew
-				if !HopOf(d.from).Laneway() && oneWay(d.from, *from) { // a Nebula relay does not wait for its old hop, which may be on a longer path
+				if !HopOf(d.from).Laneway() && wayOf(&d.from).Same(wayOf(from)) { // a Nebula relay does not wait for its old hop, which may be on a longer path
 					wait = hop.RerouteDelay
 				}
 				r.sequence.ExpectReordering(wait, now.Add(wait))
@@ -199,7 +196,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		} else if from.Relay != nil && d.from.Relay == nil { // Nebula leaves a relay without waiting for what is on it
 			// It stays there after a request, and a gap before that is more often a request that was lost.
 			if ahead && (d.Type != wire.TypeTest || d.Subtype != wire.SubtypeTestRequest) {
-				wait := min(time.Duration(t.transit.Load())+hop.Skew, stallDelay)
+				wait := min(t.rank.Transit()+hop.Skew, stallDelay)
 				r.sequence.ExpectReordering(wait, now.Add(wait))
 			}
 			if d.Type == wire.TypeData {
@@ -224,7 +221,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		r.progress.Store((r.window.Highest()+1)<<32 | uint64(came))
 	}
 	if nebulaData != nil {
-		t.noteArrival(nebulaData)
+		t.rank.NoteArrival(wayOf(&nebulaData.from), nebulaData.stamp)
 	}
 	if long {
 		t.nebula.long.Note(longest, now)
@@ -339,7 +336,7 @@ func (in *Inbound) laneControl(d *datagram, now mono.Time) {
 		return
 	}
 	t.noteControl(d.ecn)
-	t.learnEpoch(binary.BigEndian.Uint64(d.body), now)
+	t.rank.LearnEpoch(binary.BigEndian.Uint64(d.body), now)
 	body := d.body[ControlOverhead:min(len(d.body), maxNebulaDatagram)] // the rest can only be padding
 	in.plane.notify(Event{Kind: EventLaneControl, Tunnel: t, Header: d.Header, Body: bytes.Clone(body), From: d.from, Stamp: d.stamp})
 }

@@ -175,9 +175,9 @@ func (d *datagram) rank(now mono.Time) uint64 {
 	t := d.rx.lane.tunnel
 	rank := t.rank.Load()
 	if d.Type == wire.TypeData {
-		rank = t.nebulaRank(d, now)
+		rank = d.nebulaRank(now)
 	}
-	if rank == 0 || rank != t.peer.ranking.top.Load() {
+	if rank == 0 || !t.rank.Top() {
 		t.reportOvertaken(now)
 	}
 	if rank == 0 {
@@ -229,7 +229,7 @@ func (in *Inbound) write(r *run, now mono.Time) {
 	}
 	t := r.lane.tunnel
 	in.written, in.unwritten = false, false
-	overtaken := !t.Laneway() && t.peer.ranking.passedByStray(r)
+	overtaken := !t.Laneway() && t.peer.ranking.PassedByStray(&r.Run, r.mayTrail)
 	switch {
 	case overtaken || !in.plane.guard.Offer(&t.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now):
 		in.refused = true

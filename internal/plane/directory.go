@@ -10,6 +10,7 @@ import (
 	"laneway/internal/gate"
 	"laneway/internal/hop"
 	"laneway/internal/mono"
+	"laneway/internal/ranking"
 	"laneway/internal/replies"
 	"laneway/internal/single"
 	"laneway/internal/tail"
@@ -17,7 +18,7 @@ import (
 
 // peer is what outlives any one of a host's tunnels.
 type peer struct {
-	ranking  ranking
+	ranking  ranking.Peer
 	pacer    single.Pacer[*sender]
 	tails    tail.Store[*sender]
 	streams  peerStreams

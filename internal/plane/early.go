@@ -8,6 +8,7 @@ import (
 
 	"laneway/internal/index"
 	"laneway/internal/mono"
+	"laneway/internal/ranking"
 	"laneway/internal/shape"
 	"laneway/internal/wire"
 )
@@ -83,7 +84,7 @@ func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path, stamp mono.Tim
 	}
 	e.kept = append(e.kept, earlyDatagram{index: index, data: bytes.Clone(b), from: *from, stamp: stamp})
 	if old := p.peers.primary(*addr); old != nil {
-		old.peer.ranking.noteUnranked(from, stamp, replyWait)
+		old.peer.ranking.NoteUnranked(wayOf(from), stamp, ranking.ReplyWait)
 	}
 	return true
 }
@@ -97,7 +98,7 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 	e.kept = slices.DeleteFunc(e.kept, func(d earlyDatagram) bool {
 		if d.index == t.base.local {
 			e.cost -= heldCost(d.data)
-			if t.peer.ranking.passed(&d.from, d.stamp) {
+			if t.peer.ranking.Passed(wayOf(&d.from), d.stamp) {
 				p.drop(DropLate, 1)
 			} else if e.in.Open(GSOBatch{Data: d.data}, d.from, d.stamp, now); len(e.in.opened) == earlyBatch {
 				e.in.Commit(now)

@@ -142,28 +142,13 @@ func (d *datagram) lostItsFirst() bool {
 	return d.Type == wire.TypeLaneData && d.Counter>>wire.SequenceBits != 0 && sequence.Lost() > 0 && d.seq() < sequence.Unbroken()+fragmentSpread
 }
 
-// passedByStray takes a Nebula's run that is about to be written. It reports whether a fragment that was sent after it has been
-// delivered with its flow unknown, and so may have been of the same. A Nebula's stamps, unlike a Laneway's, compare across flows.
-func (r *ranking) passedByStray(run *run) bool {
-	if run.Place != order.Stray && !run.mayTrail {
-		return false
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	passed := run.First.Before(r.strayed)
-	if !passed && run.Place == order.Stray {
-		r.strayed = run.First
-	}
-	return passed && run.mayTrail
-}
-
 // mayTrailItsFlow reports whether later packets of d's flow, whichever that is, may have been delivered.
 // A Nebula's threads share one counter and pass each other, but each flow keeps to one thread.
 // So its datagram also needs a sign that the network delayed it.
 func (in *Inbound) mayTrailItsFlow(d *datagram) bool {
 	r, t := d.rx, d.rx.lane.tunnel
-	if t.Ranked() && !t.top() {
+	if t.Ranked() && !t.rank.Top() {
 		return true
 	}
-	return in.late && (t.Laneway() || in.regret || r.sequence.Hold() > 0 || r.dataFrom != nil && *r.dataFrom != d.from)
+	return in.late && (t.Laneway() || in.regret || r.sequence.Hold() > 0 || t.rank.CameByAnother(&d.from))
 }

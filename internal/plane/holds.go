@@ -64,7 +64,9 @@ func (in *Inbound) settle(r *receiver, now mono.Time) {
 		in.regret = false
 		r.sequence.Regret(now)
 	}
-	r.noteGap()
+	if t := r.lane.tunnel; r == t.nebula.rx {
+		t.rank.NoteGap(r.sequence.Waiting() > 0)
+	}
 	r.hold.Store(int64(r.sequence.Hold()))
 	if r.sequence.Waiting() > 0 && in.plane.timers.waiting.Add(r, &r.listed) {
 		in.plane.cfg.Alarm(r.sequence.Deadline())

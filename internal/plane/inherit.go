@@ -187,8 +187,8 @@ func (p *Plane) inheritedFlowOf(info *packet.Info, waiting *fragments) packet.Fl
 func (sv *Saver) Order(t *Tunnel) handover.Order {
 	r := &t.peer.ranking
 	o := *cmp.Or(sv.order[&r.Sender], &handover.Order{})
-	o.Rank, o.Epoch, o.Serial, o.Since, o.Floor = r.top.Load(), r.epoch, r.serial, sv.now.Sub(r.raised), r.Floor()
-	o.Streams, o.Strayed = t.peer.streams.from.Save(), handover.Stamp(r.strayed)
+	r.Save(&o, sv.now)
+	o.Streams = t.peer.streams.from.Save()
 	if frames := sv.frameOrder[&r.Sender]; frames != nil {
 		o.Channels, o.HeldFrames = frames.Flows, frames.Held
 	}
@@ -198,16 +198,17 @@ func (sv *Saver) Order(t *Tunnel) handover.Order {
 // Session returns t's keys and counters. It uses the counters up, so that this process can seal nothing more with them.
 func (sv *Saver) Session(t *Tunnel) handover.Session {
 	s := handover.Session{
-		Serial: t.serial, LocalIndex: uint32(t.base.local), RemoteIndex: uint32(t.base.remote),
+		LocalIndex: uint32(t.base.local), RemoteIndex: uint32(t.base.remote),
 		Initiator: t.initiator, Confirmed: t.Confirmed(), Laneway: t.Laneway(), Send: t.nebula.send, Recv: t.nebula.recv,
-		Home: t.Path().Save(), Nebula: saveCounters(t.nebula.tx, t.nebula.rx), Rank: t.rank.Load(),
-		Idle: handover.Idle{Heard: t.last.heard.Age(sv.now), Spoke: t.last.spoke.Age(sv.now), DataHeard: t.last.dataHeard.Age(sv.now), DataSpoke: t.last.dataSpoke.Age(sv.now), OwnHeard: t.peer.ranking.latest.Age(sv.now)},
+		Home: t.Path().Save(), Nebula: saveCounters(t.nebula.tx, t.nebula.rx),
+		Idle: handover.Idle{Heard: t.last.heard.Age(sv.now), Spoke: t.last.spoke.Age(sv.now), DataHeard: t.last.dataHeard.Age(sv.now), DataSpoke: t.last.dataSpoke.Age(sv.now)},
 	}
+	t.rank.Save(&s, sv.now)
 	if t.offer == nil {
 		return s
 	}
 	s.Offer, s.Control = t.offer.Append(nil), saveCounters(t.control.tx, t.control.rx)
-	s.Epoch, s.PeerEpoch = t.epoch.save(), t.PeerEpoch()
+	s.Epoch = t.epoch.save()
 	s.Lanes = []handover.Lane{sv.lane(t.base)}
 	t.eachLane(func(l *Lane) { s.Lanes = append(s.Lanes, sv.lane(l)) })
 	return s
@@ -343,12 +344,12 @@ func (p *Plane) InheritTunnel(s *handover.Session, addrs []netip.Addr, filter *f
 		return nil, err
 	}
 	t.serial, p.added = s.Serial, max(p.added, s.Serial)
+	t.rank.Inherit(s, now)
 	t.nebula.tx.inherit(s.Nebula)
 	t.nebula.rx.inherit(s.Nebula.Recv, now)
 	t.nebula.cameBefore, t.nebula.lostBefore = t.Gaps()
 	if s.Offer != nil {
 		t.offer, t.base.send, t.base.recv = offer, s.Lanes[0].Send, s.Lanes[0].Recv
-		t.peerEpoch.Store(s.PeerEpoch)
 		t.prepareLanes(now)
 		if err := t.inheritLanes(s, ports, now); err != nil {
 			p.RemoveTunnel(t)
@@ -357,13 +358,9 @@ func (p *Plane) InheritTunnel(s *handover.Session, addrs []netip.Addr, filter *f
 	}
 	t.confirmed.Store(s.Confirmed)
 	t.laneway.Store(s.Laneway)
-	t.rank.Store(s.Rank)
 	t.last.heard.SetAge(s.Idle.Heard, now)
 	t.last.spoke.SetAge(s.Idle.Spoke, now)
 	t.last.dataHeard.SetAge(s.Idle.DataHeard, now)
-	if latest := &t.peer.ranking.latest; now.Add(-s.Idle.OwnHeard) > latest.Get() {
-		latest.SetAge(s.Idle.OwnHeard, now)
-	}
 	t.last.dataSpoke.SetAge(s.Idle.DataSpoke, now)
 	return t, nil
 }
@@ -499,8 +496,7 @@ func (r *receiver) inherit(saved handover.Window, now mono.Time) {
 // InheritOrder follows InheritTunnel, once for each peer.
 func (t *Tunnel) InheritOrder(saved *handover.Order, now mono.Time) {
 	r := &t.peer.ranking
-	r.top.Store(saved.Rank)
-	r.epoch, r.serial, r.raised, r.strayed = saved.Epoch, saved.Serial, now.Add(-saved.Since), order.Stamp(saved.Strayed)
+	r.Inherit(saved, now)
 	t.plane.added = max(t.plane.added, saved.Serial) // that tunnel may have ended
 	t.peer.streams.from.Inherit(&saved.Streams, now)
 	t.plane.guard.Inherit(&r.Sender, saved, (*device)(t.plane.timers.in), now)

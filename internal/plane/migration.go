@@ -28,7 +28,7 @@ func (t *Tunnel) handOn(replace func()) {
 
 // SetDrain tells the plane the longest that a datagram is expected to take to reach a Nebula peer.
 func (t *Tunnel) SetDrain(d time.Duration) {
-	t.transit.Store(int64(d))
+	t.rank.SetTransit(d)
 	t.peer.pacer.SetTransit(d)
 }
 

@@ -63,7 +63,7 @@ func (in *Inbound) laneData(d *datagram, now mono.Time) {
 		in.marker(d, now)
 	case wire.PayloadEpoch:
 		if len(d.body) >= 8 {
-			d.rx.lane.tunnel.learnEpoch(binary.BigEndian.Uint64(d.body), now)
+			d.rx.lane.tunnel.rank.LearnEpoch(binary.BigEndian.Uint64(d.body), now)
 		}
 	}
 }

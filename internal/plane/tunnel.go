@@ -11,6 +11,7 @@ import (
 	"laneway/internal/index"
 	"laneway/internal/mono"
 	"laneway/internal/place"
+	"laneway/internal/ranking"
 	"laneway/internal/single"
 	"laneway/internal/wire"
 )
@@ -69,12 +70,8 @@ type Tunnel struct {
 	primary, suspect            atomic.Bool
 	cleared                     atomic.Uint32 // counts the times that it has ceased to be suspect
 	wakeDelay                   atomic.Int32  // how long after data an EventActive is due, or 0 if none is
-	peerEpoch, rank             atomic.Uint64
+	rank                        ranking.Tunnel
 	validation                  validation
-
-	closed atomic.Int64 // the mono.Time that Closed was first given, or 0
-
-	transit atomic.Int64 // what SetDrain was last given
 
 	last     lastTraffic
 	reported lastEvents
@@ -98,16 +95,13 @@ type nebulaSession struct {
 	long                   single.LongCame
 	intake                 single.Intake
 	unproved               bool // see SetUnproved; it belongs to the control goroutine
-	// takenUp is when the peer was first known to have it.
-	takenUp mono.Instant
-	proof   returnProof
 }
 
 // lastTraffic has the times of Activity, and that of Framed.
 type lastTraffic struct{ heard, spoke, dataHeard, dataSpoke, framed mono.Instant }
 
 // lastEvents spaces out the events that any datagram could raise.
-type lastEvents struct{ roamed, overtaken, returned mono.Instant }
+type lastEvents struct{ roamed, overtaken mono.Instant }
 
 // formerLanes is what is left of a tunnel's closed lanes.
 type formerLanes struct {
@@ -130,13 +124,14 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 		plane: p, peer: p.join(spec.Addrs[0]), serial: p.added, addrs: slices.Clone(spec.Addrs),
 		filter: spec.Peer, initiator: spec.Initiator, offer: spec.Offer, nebula: nebulaSession{send: spec.Send, recv: spec.Recv},
 	}
+	t.rank.Join(&t.peer.ranking, t.serial)
 	t.replaces = t.peer.primary.Load() != nil
 	p.peers.noticePause(now)
 	t.validation.paused.Store(p.peers.paused.Load())
 	t.path.Store(new(spec.Path))
 	t.Sleep()
 	if spec.Initiator {
-		t.nebula.takenUp.Touch(now)
+		t.rank.TakenUp(now)
 	}
 	t.base = &Lane{tunnel: t, local: spec.LocalIndex, remote: spec.RemoteIndex}
 	t.nebula.tx = newSender(t.base, func() secret { return t.nebula.send }, wire.FirstCounter, nebulaLimit)
@@ -171,7 +166,7 @@ func (t *Tunnel) prepareLanes(now mono.Time) {
 	}
 	t.epoch = t.plane.epochs.get(0)
 	t.laneway.Store(true)
-	t.learnEpoch(t.offer.Epoch, now)
+	t.rank.LearnEpoch(t.offer.Epoch, now)
 }
 
 // RemoveTunnel removes t with its lanes and relay entries.
@@ -218,7 +213,7 @@ func (t *Tunnel) confirm(d *datagram) bool {
 	if t.offer != nil && (d.Type == wire.TypeLaneData || d.Reserved&wire.FlagLaneway != 0) {
 		t.laneway.Store(true)
 	}
-	t.nebula.takenUp.CompareAndSwap(0, d.stamp)
+	t.rank.TakenUp(d.stamp)
 	t.confirmed.Store(t.plane.notify(Event{Kind: EventConfirmed, Tunnel: t, Header: d.Header, From: d.from}))
 	return t.confirmed.Load()
 }
@@ -256,7 +251,7 @@ func (t *Tunnel) RemoteIndex() wire.Index { return t.base.remote }
 func (t *Tunnel) Offer() *wire.Offer { return t.offer }
 
 // PeerEpoch changes when a Laneway peer restarts. It is 0 until known, and for a Nebula peer.
-func (t *Tunnel) PeerEpoch() uint64 { return t.peerEpoch.Load() }
+func (t *Tunnel) PeerEpoch() uint64 { return t.rank.Epoch() }
 
 // Activity is what a tunnel and its lanes have done.
 type Activity struct {
