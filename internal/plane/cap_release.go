@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"laneway/internal/fragment"
 	"laneway/internal/mono"
 	"laneway/internal/offload"
 	"laneway/internal/packet"
@@ -89,10 +90,10 @@ func (p *Plane) returnToGate(batch capped, now mono.Time) bool {
 		return false
 	}
 	var packets []gated
-	var returned fragments
+	var returned fragment.Table
 	for next, more := batch, true; more; next, more = batch.backlog.Withdraw() {
 		for _, b := range next.packets {
-			if s.Parse(b) == nil && isOrphan(&s.Info, new(returned.flowOf(&s.Info))) { // the cap has dropped its first
+			if s.Parse(b) == nil && fragment.IsOrphan(&s.Info, new(returned.FlowOf(&s.Info))) { // the cap has dropped its first
 				p.dropCapped(1)
 			} else {
 				packets = append(packets, gated{Raw: b, Segments: 1 + next.joined})

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laneway/internal/fragment"
 	"laneway/internal/hop"
 	"laneway/internal/mono"
 	"laneway/internal/order"
@@ -34,7 +35,7 @@ type receiver struct {
 	acks      *legAcks // nil until it has brought a chunk
 	accepted  uint32
 	spanning  *spanning // see span
-	fragments fragments
+	fragments fragment.Table
 	opened    uint64 // the generation that the last marker named
 	listed    bool   // in holdTimers
 	from      Path   // where the newest relay frame came from, or a leg's last datagram
@@ -48,7 +49,7 @@ type receiver struct {
 	used     mono.Instant
 }
 
-func newReceiver(l *Lane, s func() secret) *receiver {
+func newReceiver(l *Lane, s func() seal.Secret) *receiver {
 	return &receiver{lane: l, key: l.newKey(s)}
 }
 
@@ -107,7 +108,7 @@ func (in *Inbound) Commit(now mono.Time) Delivered {
 	}
 	clear(in.opened)
 	in.opened = in.opened[:0]
-	in.decryptBuffer.reset()
+	in.decryptBuffer.Reset()
 	for _, e := range in.handshakes {
 		in.plane.notify(e)
 	}
@@ -335,7 +336,7 @@ func (in *Inbound) laneControl(d *datagram, now mono.Time) {
 		in.plane.drop(DropInMalformed, 1)
 		return
 	}
-	t.noteControl(d.ecn)
+	t.forgery.NoteControl(d.ecn)
 	t.rank.LearnEpoch(binary.BigEndian.Uint64(d.body), now)
 	body := d.body[ControlOverhead:min(len(d.body), maxNebulaDatagram)] // the rest can only be padding
 	in.plane.notify(Event{Kind: EventLaneControl, Tunnel: t, Header: d.Header, Body: bytes.Clone(body), From: d.from, Stamp: d.stamp})

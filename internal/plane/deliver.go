@@ -86,7 +86,7 @@ func (in *Inbound) decapsulated(d *datagram, b []byte, bare bool, now mono.Time)
 		d.rx.lane.tunnel.dropData(DropInMalformed, 1, now)
 		return
 	}
-	flow, place := d.rx.fragments.arrived(b, &info, &d.Header)
+	flow, place := d.rx.fragments.Arrived(b, &info, &d.Header)
 	if place == order.Stray && d.lostItsFirst() {
 		d.rx.lane.tunnel.dropData(DropLostHead, 1, now)
 		return

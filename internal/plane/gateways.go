@@ -96,7 +96,7 @@ func (d *directory) takeFlows(addr netip.Addr, q *Ingress, wanted func(packet.Fl
 	defer d.mu.Unlock()
 	return d.gates.Take(addr, q, func(b gated) bool {
 		var s offload.Super
-		return s.Parse(b.Raw) == nil && wanted(q.fragments.flowOf(&s.Info))
+		return s.Parse(b.Raw) == nil && wanted(q.fragments.FlowOf(&s.Info))
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"laneway/internal/bound"
+	"laneway/internal/fragment"
 	"laneway/internal/mono"
 	"laneway/internal/packet"
 	"laneway/internal/place"
@@ -34,7 +35,7 @@ type Ingress struct {
 	flows      map[packet.Flow]*flow
 	lastKey    packet.Flow
 	last       *flow
-	fragments  fragments
+	fragments  fragment.Table
 	unfinished unfinished
 	stranded   stranded
 	shut       shutWindows
@@ -134,7 +135,7 @@ func (q *Ingress) sweep(now mono.Time) {
 		return !f.waits() && (now.Sub(f.seen) > ingressFlowIdle || f.tunnel == nil || f.tunnel.removed.Load())
 	})
 	if len(q.flows) == 0 {
-		q.flows, q.fragments = nil, fragments{}
+		q.flows, q.fragments = nil, fragment.Table{}
 	}
 }
 

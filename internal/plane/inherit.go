@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"laneway/internal/firewall"
+	"laneway/internal/fragment"
 	"laneway/internal/handover"
 	"laneway/internal/mono"
 	"laneway/internal/offload"
@@ -60,9 +61,7 @@ func (p *Plane) Save(now mono.Time) *Saver {
 	p.Flush(now)
 	sv := &Saver{order: p.guard.Save(), frameOrder: p.frameGuard.Save(), sent: map[*sender][]handover.SentFlow{}, peers: &p.peers, now: now}
 	for queue, q := range p.allIngresses() {
-		for id, d := range q.fragments.all {
-			sv.Fragmented = append(sv.Fragmented, handover.Fragmented{Flow: id.flow, ID: id.id, Queue: uint8(queue), Unsent: d.unsent})
-		}
+		sv.Fragmented = q.fragments.SaveSent(sv.Fragmented, uint8(queue))
 		sv.saveFlows(p.timers.out, q, uint8(queue), now)
 	}
 	for _, q := range p.allChannels() { // last, as the others' markers may take them
@@ -85,23 +84,6 @@ func (sv *Saver) saveFlows(o *Outbound, q *Ingress, queue uint8, now mono.Time) 
 			})
 		}
 	}
-}
-
-// all yields the older datagrams first, each with its ports.
-func (t *fragments) all(yield func(datagramID, fragmented) bool) {
-	for _, datagrams := range []map[datagramID]fragmented{t.older, t.newer} {
-		for id, d := range datagrams {
-			id.flow.SrcPort, id.flow.DstPort = d.srcPort, d.dstPort
-			if !yield(id, d) {
-				return
-			}
-		}
-	}
-}
-
-func (t *fragments) inherit(flow packet.Flow, id uint32, d fragmented) {
-	d.srcPort, d.dstPort = flow.SrcPort, flow.DstPort
-	t.put(idOf(&packet.Info{Flow: flow, FragID: id}), d)
 }
 
 // endStreams ends those of q's flows, oldest first, so that a simulation can be repeated.
@@ -161,7 +143,7 @@ func (p *Plane) InheritWaiting(saved []handover.Waiting, now mono.Time) {
 		if t := p.peers.primary(w.Addr); t != nil {
 			t.Invalidate()
 		}
-		var pieces fragments
+		var pieces fragment.Table
 		for _, b := range w.Packets {
 			var s offload.Super
 			if s.Parse(b) == nil {
@@ -172,12 +154,12 @@ func (p *Plane) InheritWaiting(saved []handover.Waiting, now mono.Time) {
 	}
 }
 
-// inheritedFlowOf is waiting.flowOf, but also knows the datagrams whose first fragments the other process sent.
-func (p *Plane) inheritedFlowOf(info *packet.Info, waiting *fragments) packet.Flow {
-	key := waiting.flowOf(info)
+// inheritedFlowOf is waiting.FlowOf, but also knows the datagrams whose first fragments the other process sent.
+func (p *Plane) inheritedFlowOf(info *packet.Info, waiting *fragment.Table) packet.Flow {
+	key := waiting.FlowOf(info)
 	for _, q := range p.allIngresses() {
-		if isOrphan(info, &key) {
-			key = q.fragments.flowOf(info)
+		if fragment.IsOrphan(info, &key) {
+			key = q.fragments.FlowOf(info)
 		}
 	}
 	return key
@@ -221,11 +203,7 @@ func saveCounters(tx *sender, rx *receiver) handover.Counters {
 func (r *receiver) save() handover.Window {
 	saved := r.window.Save()
 	saved.Accepted, saved.Partial = r.accepted, r.spanning.save()
-	for id, d := range r.fragments.all {
-		saved.Arriving = append(saved.Arriving, handover.Arriving{
-			Flow: id.flow, ID: id.id, Begun: d.begun, Generation: d.generation, Next: d.next, Came: d.came, Size: d.size,
-		})
-	}
+	saved.Arriving = r.fragments.SaveArriving()
 	return saved
 }
 
@@ -293,7 +271,7 @@ func (p *Plane) Inherit(saved *handover.State) {
 		p.epochs.current = inheritEpoch(saved.Epoch)
 	}
 	for _, d := range saved.Fragmented {
-		p.Ingress(int(d.Queue)).fragments.inherit(d.Flow, d.ID, fragmented{unsent: d.Unsent})
+		p.Ingress(int(d.Queue)).fragments.InheritSent(d)
 	}
 }
 
@@ -488,9 +466,7 @@ func (r *receiver) inherit(saved handover.Window, now mono.Time) {
 	if saved.Partial != nil {
 		r.span().inherit(saved.Partial)
 	}
-	for _, d := range saved.Arriving {
-		r.fragments.inherit(d.Flow, d.ID, fragmented{begun: d.Begun, generation: d.Generation, next: d.Next, came: d.Came, size: d.Size})
-	}
+	r.fragments.InheritArriving(saved.Arriving)
 }
 
 // InheritOrder follows InheritTunnel, once for each peer.

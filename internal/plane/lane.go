@@ -7,8 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laneway/internal/ecn"
 	"laneway/internal/mono"
 	"laneway/internal/place"
+	"laneway/internal/seal"
 	"laneway/internal/wire"
 )
 
@@ -32,7 +34,7 @@ type Lane struct {
 	tunnel        *Tunnel
 	number        int
 	local, remote wire.Index
-	send, recv    secret
+	send, recv    seal.Secret
 
 	tx      atomic.Pointer[sender] // nil until the first Steer
 	traffic traffic
@@ -48,7 +50,7 @@ type Lane struct {
 	mu      sync.Mutex                  // orders changes of rx
 	rxFloor int                         // legs below this are over, unless still in rx
 	rxEnded uint32                      // counts the datagrams of legs that are over
-	rxECN   ecnReceiver
+	rxECN   ecn.Receiver
 }
 
 // laneTable has the lanes from number 1 on.
@@ -150,7 +152,7 @@ func (t *Tunnel) LanePSK() [32]byte {
 	if !t.initiator {
 		initiator, responder = responder, initiator
 	}
-	return derive(slices.Concat(laneRoot(t.plane.cfg.Cipher, initiator), laneRoot(t.plane.cfg.Cipher, responder)), labelLanePSK)
+	return seal.LanePSK(t.plane.cfg.Cipher, initiator, responder)
 }
 
 // SetMTU makes packets longer than mtu cross in slices. Zero lifts the limit.
@@ -173,8 +175,13 @@ func (l *Lane) Steer(path Path, drain time.Duration) bool {
 	return true
 }
 
+func (l *Lane) newKey(source func() seal.Secret) seal.Key {
+	p := l.tunnel.plane
+	return seal.NewKey(p.cfg.Cipher, source, l.number != 0, &p.keys)
+}
+
 func (l *Lane) newLeg(leg uint16, path Path) *sender {
-	s := newSender(l, legSecret(&l.send, leg), 0, wire.MaxSequence)
+	s := newSender(l, seal.LegSecret(&l.send, leg), 0, wire.MaxSequence)
 	s.leg, s.path = leg, path
 	return s
 }
@@ -237,8 +244,8 @@ func (s *sender) sent() uint64 {
 func (l *Lane) Received() (wire.Progress, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p := wire.Progress{Lane: uint8(l.number), Count: l.rxEnded, Marked: uint16(l.rxECN.marked.Load())}
-	p.Intact, p.Latest = uint16(l.rxECN.intact.Load()), wire.ECNChange(l.rxECN.latest.Load())
+	p := wire.Progress{Lane: uint8(l.number), Count: l.rxEnded}
+	l.rxECN.Report(&p)
 	for _, r := range l.legs() {
 		both := r.progress.Load()
 		if main := wire.MainLeg(r.leg); main != p.Leg {
@@ -290,7 +297,7 @@ func (l *Lane) receiverOf(leg uint16) *receiver {
 // candidate returns a receiver for a leg not yet seen, to be given to adopt
 // once it has opened a datagram.
 func (l *Lane) candidate(leg uint16) *receiver {
-	r := newReceiver(l, legSecret(&l.recv, leg))
+	r := newReceiver(l, seal.LegSecret(&l.recv, leg))
 	r.leg = leg
 	r.key.List(nil) // or each forged datagram would leave a key behind
 	return r
@@ -313,7 +320,7 @@ func (l *Lane) adopt(r *receiver, now mono.Time) *receiver {
 	}
 	r.key.List(&l.tunnel.plane.keys)
 	r.sequence.Start(0, hold, now)
-	l.rxECN.latest.Store(uint32(wire.ECNIntact))
+	l.rxECN.NewLeg()
 	r.used.Touch(now)
 	legs = append(slices.Clone(legs), r)
 	slices.SortFunc(legs, func(a, b *receiver) int { return int(a.leg) - int(b.leg) })

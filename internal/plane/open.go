@@ -10,6 +10,7 @@ import (
 	"laneway/internal/gcm"
 	"laneway/internal/mono"
 	"laneway/internal/packet"
+	"laneway/internal/seal"
 	"laneway/internal/wire"
 )
 
@@ -25,7 +26,7 @@ type Inbound struct {
 	writer
 	opened        []datagram
 	ops           []gcm.Op // for those at the end of opened, which wait for one call of the cipher
-	decryptBuffer decryptBuffer
+	decryptBuffer seal.OpenBuffer
 	delivery
 	streamReader
 	queries queries
@@ -72,7 +73,7 @@ func (in *Inbound) Open(gso GSOBatch, from Path, stamp, now mono.Time) {
 		p.drop(DropOverlaySource, 1)
 		return
 	}
-	in.decryptBuffer.begin(gso.Data)
+	in.decryptBuffer.Begin(gso.Data)
 	ecn := gso.TOS & packet.CE
 	if p.cfg.NoECN {
 		ecn = packet.NotECT
@@ -144,12 +145,12 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 	var plain []byte // of what is encrypted
 	if d.relay != nil || h.IsLaneFrame() {
 		d.body, clearLen = b[clearLen:len(b)-wire.TagLen], len(b)-wire.TagLen
-		in.decryptBuffer.keep(b)
+		in.decryptBuffer.Keep(b)
 	} else {
-		plain = in.decryptBuffer.place(h, b)[:len(b)-clearLen-wire.TagLen]
+		plain = in.decryptBuffer.Place(h, b)[:len(b)-clearLen-wire.TagLen]
 		d.body = plain
 	}
-	if !fresh && carriesData(h) && d.rx.key.Batcher(len(in.decryptBuffer.data)) != nil {
+	if !fresh && carriesData(h) && d.rx.key.Batcher(in.decryptBuffer.Len()) != nil {
 		if len(in.ops) > 0 && in.opened[len(in.opened)-1].rx != d.rx {
 			in.openBatch()
 		}

@@ -6,6 +6,7 @@ import (
 
 	"laneway/internal/firewall"
 	"laneway/internal/flowcount"
+	"laneway/internal/fragment"
 	"laneway/internal/mono"
 	"laneway/internal/offload"
 	"laneway/internal/packet"
@@ -166,7 +167,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	if it == nil || packet.IsTrial(it.Data, &it.Info) {
 		return
 	}
-	key := q.fragments.flowOf(&it.Info)
+	key := q.fragments.FlowOf(&it.Info)
 	f := q.flowOf(&key)
 	f.dropStaleRoute()
 	t, routed, version := f.tunnel, f.version, o.plane.peers.version.Load()
@@ -192,7 +193,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	if !o.allow(it, f, t, now) || o.tooLong(it, t) {
 		return
 	}
-	if q.fragments.outlivesFirst(&it.Info) {
+	if q.fragments.OutlivesFirst(&it.Info) {
 		o.dropOutliving()
 		return
 	}
@@ -233,8 +234,8 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		t.placer.End(&f.place, now)
 	}
 	o.forward(it, f, now)
-	q.fragments.noteSent(&it.Info)
-	if isOrphan(&it.Info, &key) {
+	q.fragments.NoteSent(&it.Info)
+	if fragment.IsOrphan(&it.Info, &key) {
 		it.generation = 0
 	}
 }

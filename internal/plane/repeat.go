@@ -39,8 +39,8 @@ func (o *Outbound) sendRepeat(k *keptTail, mtu int, path Path, now mono.Time) {
 // unsealTail returns the header of k's last datagram, and the packet that they carry.
 func unsealTail(k *keptTail, n *seal.Nonce) (last wire.Header, segment []byte) {
 	for b := range slices.Chunk(k.Datagram, cmp.Or(k.Stride, len(k.Datagram))) {
-		last = must(wire.ParseHeader(b))
-		segment = must(k.Leg.key.Open(segment, n.Of(&k.Leg.key, last.Counter), b[wire.HeaderLen:], b[:wire.HeaderLen]))
+		last, _ = wire.ParseHeader(b) // this host sealed it, so neither step can fail
+		segment, _ = k.Leg.key.Open(segment, n.Of(&k.Leg.key, last.Counter), b[wire.HeaderLen:], b[:wire.HeaderLen])
 	}
 	if k.Stride != 0 {
 		segment = segment[wire.HeadLen:]

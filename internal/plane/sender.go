@@ -36,7 +36,7 @@ type sender struct {
 	line turn.Line[*sendBatch]
 }
 
-func newSender(l *Lane, s func() secret, first, limit uint64) *sender {
+func newSender(l *Lane, s func() seal.Secret, first, limit uint64) *sender {
 	snd := &sender{lane: l, key: l.newKey(s), limit: limit}
 	snd.line.Start(first)
 	snd.next.Store(first)

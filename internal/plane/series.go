@@ -72,7 +72,7 @@ func (d *datagram) cut(n int) datagram {
 // openSeries unseals the datagrams at the start of b that follow from the last one in opened. It returns how much of b they took.
 func (in *Inbound) openSeries(b []byte) (taken int) {
 	before := &in.opened[len(in.opened)-1]
-	if !before.leadsSeries() || len(before.body) == 0 || before.gap() == 0 && !in.decryptBuffer.hasRoom(len(before.body), b) {
+	if !before.leadsSeries() || len(before.body) == 0 || before.gap() == 0 && !in.decryptBuffer.HasRoom(len(before.body), b) {
 		return 0
 	}
 	d, overhead := *before, before.ClearLen()+wire.TagLen
@@ -85,10 +85,10 @@ func (in *Inbound) openSeries(b []byte) (taken int) {
 	in.openBatch() // as the bodies may take the place of those datagrams
 	taken = min(len(b), n*(int(d.stride)+overhead))
 	if d.more = uint16(n - 1); d.gap() == 0 {
-		d.body = in.decryptBuffer.take(taken - n*overhead)
+		d.body = in.decryptBuffer.Take(taken - n*overhead)
 	} else {
 		d.body = b[d.ClearLen() : taken-wire.TagLen]
-		in.decryptBuffer.keep(b[:taken])
+		in.decryptBuffer.Keep(b[:taken])
 	}
 	at := 0
 	for _, forged := range in.unsealSeries(&d, b[:taken]) {

@@ -7,11 +7,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"laneway/internal/ecn"
 	"laneway/internal/firewall"
 	"laneway/internal/index"
 	"laneway/internal/mono"
 	"laneway/internal/place"
 	"laneway/internal/ranking"
+	"laneway/internal/seal"
 	"laneway/internal/single"
 	"laneway/internal/wire"
 )
@@ -63,6 +65,7 @@ type Tunnel struct {
 	lanes   atomic.Pointer[laneTable] // nil while there is only the base
 	placer  place.Placer
 	class   mainClass
+	forgery ecn.Forgery
 	mtu     atomic.Int32 // the longest body that the paths carry, or 0 for any
 
 	confirming                  sync.Mutex
@@ -89,7 +92,7 @@ type session struct {
 type nebulaSession struct {
 	session
 	// send and recv are its keys, kept for an upgrade.
-	send, recv secret
+	send, recv seal.Secret
 	// cameBefore and lostBefore are its Gaps in earlier processes.
 	cameBefore, lostBefore uint32
 	long                   single.LongCame
@@ -134,12 +137,12 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 		t.rank.TakenUp(now)
 	}
 	t.base = &Lane{tunnel: t, local: spec.LocalIndex, remote: spec.RemoteIndex}
-	t.nebula.tx = newSender(t.base, func() secret { return t.nebula.send }, wire.FirstCounter, nebulaLimit)
-	t.nebula.rx = newReceiver(t.base, func() secret { return t.nebula.recv })
+	t.nebula.tx = newSender(t.base, func() seal.Secret { return t.nebula.send }, wire.FirstCounter, nebulaLimit)
+	t.nebula.rx = newReceiver(t.base, func() seal.Secret { return t.nebula.recv })
 	t.nebula.rx.sequence.Start(wire.FirstCounter, 0, now)
 	t.nebula.rx.window.Start(wire.FirstCounter)
 	if spec.Offer != nil {
-		t.base.send, t.base.recv = t.derive(t.nebula.send, labelBaseLane), t.derive(t.nebula.recv, labelBaseLane)
+		t.base.send, t.base.recv = seal.BaseLaneSecret(p.cfg.Cipher, t.nebula.send), seal.BaseLaneSecret(p.cfg.Cipher, t.nebula.recv)
 		t.base.Steer(spec.Path, 0)
 		t.prepareLanes(now)
 	}
@@ -152,14 +155,9 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	return t, nil
 }
 
-// derive returns a secret for one direction, given Nebula's key for it.
-func (t *Tunnel) derive(from secret, label string) secret {
-	return derive(laneRoot(t.plane.cfg.Cipher, from), label)
-}
-
 func (t *Tunnel) prepareLanes(now mono.Time) {
-	t.control.tx = newSender(t.base, func() secret { return t.derive(t.nebula.send, labelControl) }, 0, nebulaLimit)
-	t.control.rx = newReceiver(t.base, func() secret { return t.derive(t.nebula.recv, labelControl) })
+	t.control.tx = newSender(t.base, func() seal.Secret { return seal.ControlSecret(t.plane.cfg.Cipher, t.nebula.send) }, 0, nebulaLimit)
+	t.control.rx = newReceiver(t.base, func() seal.Secret { return seal.ControlSecret(t.plane.cfg.Cipher, t.nebula.recv) })
 	if !t.initiator {
 		t.epoch = t.plane.epochs.get(t.offer.Epoch)
 		return

@@ -1,4 +1,4 @@
-package plane
+package seal
 
 import (
 	"bytes"
@@ -7,16 +7,15 @@ import (
 	"pgregory.net/rapid"
 
 	"laneway/internal/config"
-	"laneway/internal/seal"
 	"laneway/internal/wire"
 )
 
 // GRO can put datagrams of any kind in one GSO batch.
 func TestPackedBodiesSurviveTheRestOfTheirBatch(t *testing.T) {
-	k, iv := seal.NewKey(config.CipherAES, func() secret { return secret{} }, true, nil), new(seal.Nonce)[:]
+	k, iv := NewKey(config.CipherAES, func() Secret { return Secret{} }, true, nil), new(Nonce)[:]
 	kinds := []wire.PayloadType{wire.PayloadHead, wire.PayloadSlice, wire.PayloadSlice, wire.PayloadBare}
 	rapid.Check(t, func(t *rapid.T) {
-		var p decryptBuffer
+		var p OpenBuffer
 		var sent, opened [][]byte
 		for range rapid.IntRange(1, 3).Draw(t, "GSO batches") {
 			var gso []byte
@@ -26,10 +25,10 @@ func TestPackedBodiesSurviveTheRestOfTheirBatch(t *testing.T) {
 				body := bytes.Repeat([]byte{byte(len(sent))}, size)
 				gso, sent = k.Seal(append(gso, header...), iv, body, header), append(sent, body)
 			}
-			p.begin(gso)
+			p.Begin(gso)
 			for n := size + wire.Overhead; len(gso) > 0; gso = gso[n:] {
 				h, _ := wire.ParseHeader(gso) // as written above
-				body, err := k.Open(p.place(h, gso[:n]), iv, gso[wire.HeaderLen:n], gso[:wire.HeaderLen])
+				body, err := k.Open(p.Place(h, gso[:n]), iv, gso[wire.HeaderLen:n], gso[:wire.HeaderLen])
 				if err != nil {
 					t.Fatalf("datagram %d was overwritten before its turn", len(opened))
 				}
