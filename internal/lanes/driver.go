@@ -56,8 +56,8 @@ func (k *driver) join() {
 }
 
 func newDriver(h *host, t *plane.Tunnel, name string, now mono.Time) *driver {
-	base := &lane{Lane: t.Base(), sampled: now}
-	k := &driver{env: env{host: h, tunnel: t, name: name, record: h.Record(t), lanes: []*lane{base}, nextTick: mono.Never}}
+	base := &lane{Lane: t.Lanes().Base(), sampled: now}
+	k := &driver{env: env{host: h, tunnel: t.Lanes(), name: name, record: h.Record(t), lanes: []*lane{base}, nextTick: mono.Never}}
 	k.join()
 	k.paths = candidates.New(&h.Host, base.Path(), func(a netip.Addr) bool { return h.AllowRemote(t, a) })
 	base.path = k.paths.Get(base.Path(), &path.RTT{})
@@ -208,7 +208,7 @@ func (k *driver) receive(e plane.Event, now mono.Time) mono.Time {
 	case *wire.OpenPaths:
 		k.puncher.openPaths(msg, now)
 	case *wire.Rendezvous:
-		k.host.Signalled(k.tunnel, msg, e.From.Addr, now)
+		k.host.Signalled(k.tunnel.Tunnel, msg, e.From.Addr, now)
 	case *wire.Summary:
 		k.summary.heardSummary(msg, now)
 		return mono.Never

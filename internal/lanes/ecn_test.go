@@ -28,13 +28,13 @@ func TestLaneThatHasLeftAFaultyPathTriesECNAgain(t *testing.T) {
 		{fault: ECNBleached, why: reasonRekey, want: ECNBleached},
 	} {
 		peer := netip.MustParseAddrPort("192.0.2.1:4242")
-		l := &lane{Lane: tunnel.Base(), path: &path.Path{Route: plane.Path{Addr: peer}}}
+		l := &lane{Lane: tunnel.Lanes().Base(), path: &path.Path{Route: plane.Path{Addr: peer}}}
 		l.ecn = ecnCheck{fault: c.fault, since: mono.Start}
 		to := &path.Path{Route: plane.Path{Port: 1, Addr: peer}}
 		if c.why == reasonRekey {
 			to = l.path
 		}
-		k := &env{host: &host{Options: Options{Ports: []uint16{4242, 61000}, Log: slog.New(slog.DiscardHandler)}}, tunnel: tunnel, lanes: []*lane{l}}
+		k := &env{host: &host{Options: Options{Ports: []uint16{4242, 61000}, Log: slog.New(slog.DiscardHandler)}}, tunnel: tunnel.Lanes(), lanes: []*lane{l}}
 		k.host.MTU, k.host.Links = func(*plane.Tunnel) int { return 1300 }, new(uplink.Set)
 		k.record, k.mtu.MTU = new(path.Record), new(path.MTU)
 		if k.migrate(l, to, c.why, 0, mono.Start.Add(slowInterval)); l.path != to {

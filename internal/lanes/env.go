@@ -15,7 +15,7 @@ import (
 // env is what the parts of a driver have in common: the tunnel's lanes and paths, and the means to send on them.
 type env struct {
 	host    *host
-	tunnel  *plane.Tunnel
+	tunnel  plane.Lanes
 	name    string
 	removed bool
 	// record is the peer's, and so is shared with the drivers of its other tunnels.

@@ -241,11 +241,11 @@ func (f *failover) act(a path.Action, now mono.Time) {
 		if f.senderWatch.listening() {
 			f.senderWatch.announce(now)
 		} else {
-			f.host.Suspect(f.tunnel, now)
+			f.host.Suspect(f.tunnel.Tunnel, now)
 		}
 	}
 	if a.Lane == 0 && (a.Kind == path.Recovered || a.Kind == path.Move) {
-		f.host.Reached(f.tunnel, now)
+		f.host.Reached(f.tunnel.Tunnel, now)
 	}
 }
 

@@ -66,7 +66,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k.mtu.Frames = a.FrameMTU
 	k.summary.closedLost = a.ClosedLost
 	if peer.Frames { // before a thread can send in the other form
-		t.SetLaneFrames(true)
+		t.Lanes().SetLaneFrames(true)
 	}
 	if peer.Serial > 0 {
 		k.paths.Declare(peer.Port, peer.Addresses)

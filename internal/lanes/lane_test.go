@@ -26,7 +26,7 @@ func TestMarksMakeALaneFullButNotLossy(t *testing.T) {
 			t.Fatal(err)
 		}
 		now := mono.Start.Add(time.Minute)
-		l := &lane{Lane: tunnel.Base(), path: new(path.Path), sampled: now}
+		l := &lane{Lane: tunnel.Lanes().Base(), path: new(path.Path), sampled: now}
 		l.progress(wire.Progress{Reached: 2, Count: 2, Marked: marks}, 1300, 0, now)
 		if l.sample(true, now); l.isFull(now) != (marks > 0) || l.isQueued(now) != (marks > 0) || l.loss() != 0 || l.dropped {
 			t.Errorf("after %d marks, full is %v, and loss %v", marks, l.isFull(now), l.loss())

@@ -185,7 +185,7 @@ func (pu *puncher) toSearchPorts(first, n int) (paths []*path.Path) {
 
 // peerIsTranslated reports whether the peer has a private address, and is reached at another that it does not offer.
 func (pu *puncher) peerIsTranslated() bool {
-	return !pu.paths.Pairs[0].Offered && slices.ContainsFunc(pu.host.Remotes(pu.tunnel), func(remote netip.AddrPort) bool {
+	return !pu.paths.Pairs[0].Offered && slices.ContainsFunc(pu.host.Remotes(pu.tunnel.Tunnel), func(remote netip.AddrPort) bool {
 		return underlay.Private(remote.Addr()) && remote.Addr() != pu.paths.Primary.Addr.Addr()
 	})
 }

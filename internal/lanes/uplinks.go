@@ -76,7 +76,7 @@ func (pc *pairChooser) usablePairs(limit int, now mono.Time) []*candidates.Pair 
 }
 
 func (pc *pairChooser) refreshPairs(now mono.Time) {
-	pc.paths.Refresh(func() []netip.AddrPort { return pc.host.Remotes(pc.tunnel) }, now)
+	pc.paths.Refresh(func() []netip.AddrPort { return pc.host.Remotes(pc.tunnel.Tunnel) }, now)
 }
 
 // obeyRoutes takes the lanes off the paths that are no longer allowed, or that have
@@ -179,9 +179,9 @@ func (pc *pairChooser) reviewPairs(moving bool, now mono.Time) {
 	// The primary path is what a lighthouse hands out, and what keeps a NAT open.
 	primary, used := ps.Pairs[0], ps.PairOf(pc.base().Route)
 	if used != nil && used != primary && used.Answering() && (primary.Silent(now) || ps.Cost(primary) > ps.Cost(used)) {
-		pc.host.Migrate(pc.tunnel, used.Route, now)
+		pc.host.Migrate(pc.tunnel.Tunnel, used.Route, now)
 	} else if used == primary && ps.Surcharge(ps.Primary) > 0 && ps.Surcharge(pc.base().Route) == 0 {
-		pc.host.Migrate(pc.tunnel, pc.host.Links.ByBestHop(ps.Primary), now)
+		pc.host.Migrate(pc.tunnel.Tunnel, pc.host.Links.ByBestHop(ps.Primary), now)
 	}
 }
 

@@ -53,7 +53,7 @@ func (r *lifecycle) checkSpare(t *hostmap.Tunnel, now mono.Time) {
 			r.Out.Close(t, now)
 			d.closed = now
 		}
-	case d.toNebula && age < 2*hostmap.FollowTime && t.JustTakenUp(now):
+	case d.toNebula && age < 2*hostmap.FollowTime && t.Nebula().JustTakenUp(now):
 	case t.Stage() == hostmap.Closing && d.repeats < maxRepeats && t.Activity().DataHeard > d.closed.Add(hostmap.DrainTime/2):
 		r.Out.Close(t, now) // the last was lost, since the peer has gone on sending on this tunnel
 		d.closed = now

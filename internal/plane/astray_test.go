@@ -43,7 +43,7 @@ func TestDataThatGROTakesToAnotherSocketWaitsForItsOwn(t *testing.T) {
 			flow := newStream(p.a, p.b)
 			flow.send(2 * order.WindowSize)
 			backlog := w.take()
-			p.ab.SendControl(p.b.via(0), make([]byte, 1400), w.now)
+			p.ab.Lanes().SendControl(p.b.via(0), make([]byte, 1400), w.now)
 			flow.send(1)
 			batch := w.take()
 			flow.send(after)

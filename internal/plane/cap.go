@@ -106,7 +106,7 @@ func (t *Tunnel) FullCap(now mono.Time) float64 {
 }
 
 // CapDebt returns the rate of the cap on t's path, or 0, and how far ahead of that rate the host has sent.
-func (t *Tunnel) CapDebt(now mono.Time) (rate float64, debt time.Duration) {
+func (t Lanes) CapDebt(now mono.Time) (rate float64, debt time.Duration) {
 	if c := t.rateCap(); c != nil {
 		return c.Rate, c.Debt(now)
 	}

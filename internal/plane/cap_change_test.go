@@ -23,7 +23,7 @@ func TestACapHoldsThroughAChange(t *testing.T) {
 	}{
 		"an upgrade":       {true, 1, func(w *world, p *pair) { p.a.Save(w.now) }},
 		"a lower cap":      {true, 10, func(_ *world, p *pair) { p.a.SetCaps(capOn(p.b)) }},
-		"a path of Nebula": {false, 1, func(_ *world, p *pair) { p.ab.SetDrain(20 * ms); p.ab.SetPath(p.b.via(1)) }},
+		"a path of Nebula": {false, 1, func(_ *world, p *pair) { p.ab.Nebula().SetDrain(20 * ms); p.ab.SetPath(p.b.via(1)) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, p := newPair(t, c.laneway)
@@ -125,9 +125,9 @@ func TestAPathThatMovesToAnotherCapDropsNothing(t *testing.T) {
 	s := newStream(p.a, p.b)
 	for _, next := range []plane.Path{{Addr: second}, p.b.via(0)} {
 		s.send(20)
-		before, _ := p.ab.CapDebt(w.now)
+		before, _ := p.ab.Lanes().CapDebt(w.now)
 		p.ab.SetPath(next)
-		if after, _ := p.ab.CapDebt(w.now); after == before {
+		if after, _ := p.ab.Lanes().CapDebt(w.now); after == before {
 			t.Fatal("the tunnel is under the same cap")
 		}
 		s.send(5)

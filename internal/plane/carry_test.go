@@ -49,7 +49,7 @@ func TestEveryFramingDeliversWhatWasSent(t *testing.T) {
 				w := newWorld(t)
 				w.cipher = cipher
 				p := w.connect(w.start(1), w.start(2), c.laneway, 0)
-				p.ab.SetMTU(c.mtu)
+				p.ab.Lanes().SetMTU(c.mtu)
 				for _, ends := range [][2]netip.Addr{{p.a.v4, p.b.v4}, {p.a.v6, p.b.v6}} {
 					src, dst := portOf(ends[0], 1), portOf(ends[1], openPort)
 					for _, read := range [][]byte{
@@ -163,7 +163,7 @@ func TestControlMessageMakesUpForALostEpoch(t *testing.T) {
 	s.send(1)
 	w.flow()
 	w.pass(gapWait)
-	p.ab.SendControl(b.via(0), []byte{0}, w.now)
+	p.ab.Lanes().SendControl(b.via(0), []byte{0}, w.now)
 	s.send(1)
 	w.flow()
 	s.expectLost(1)
@@ -187,7 +187,7 @@ func TestProbeOnAQuickPathDropsNoData(t *testing.T) {
 	w, p, _, s := onLane(t)
 	for range 200 {
 		s.send(burst)
-		p.ab.SendControl(p.b.via(7), []byte{0}, w.now)
+		p.ab.Lanes().SendControl(p.b.via(7), []byte{0}, w.now)
 	}
 	w.arrive(w.take(7)...)
 	w.pass(40 * time.Millisecond)

@@ -95,7 +95,7 @@ func (m *mainClass) note(class uint8, heavy bool, now mono.Time) {
 }
 
 // controlClass puts a probe in the queue that data meets: that of the lane on its path, or else of the whole tunnel.
-func (t *Tunnel) controlClass(path *Path) uint8 {
+func (t Lanes) controlClass(path *Path) uint8 {
 	if !t.plane.cfg.InheritDSCP {
 		return 0
 	}

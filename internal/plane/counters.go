@@ -39,7 +39,7 @@ func (t *Tunnel) Gaps() (came, lost uint32) {
 }
 
 // Counters may be called from any goroutine.
-func (t *Tunnel) Counters() Counters {
+func (t Nebula) Counters() Counters {
 	traffic := t.base.Traffic()
 	s := Counters{
 		Datagrams: traffic.TxPackets + traffic.RxPackets, DataSpoke: t.last.dataSpoke.Get(), DataHeard: t.last.dataHeard.Get(),
@@ -52,4 +52,4 @@ func (t *Tunnel) Counters() Counters {
 }
 
 // SetIntake limits a Nebula peer's TCP, so that all its data comes to some bytes a second. 0 lifts the limit.
-func (t *Tunnel) SetIntake(rate float64) { t.nebula.intake.SetRate(rate) }
+func (t Nebula) SetIntake(rate float64) { t.nebula.intake.SetRate(rate) }

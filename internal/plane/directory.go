@@ -132,7 +132,7 @@ func (p *Plane) SetPrimary(t *Tunnel, now mono.Time) {
 		}
 	}
 	if old := t.peer.primary.Load(); old != nil && old != t && !old.Laneway() {
-		old.handOn(promote)
+		old.Nebula().handOn(promote)
 	} else {
 		promote()
 	}

@@ -59,10 +59,10 @@ const ProbeIDs = 1<<12 - 1
 
 // ExpectProbes makes the recv_errors that have a prefix events of t, until UnexpectProbes. They then keep their place
 // among its other events. If they waited with strangers' messages, a busy host would take its probes for lost.
-func (t *Tunnel) ExpectProbes(prefix wire.Index) { _ = t.plane.early.probes.Put(prefix, t) } // the caller's prefixes differ
+func (t Nebula) ExpectProbes(prefix wire.Index) { _ = t.plane.early.probes.Put(prefix, t.Tunnel) } // the caller's prefixes differ
 
 // UnexpectProbes undoes ExpectProbes.
-func (t *Tunnel) UnexpectProbes(prefix wire.Index) { t.plane.early.probes.Remove(prefix, t) }
+func (t Nebula) UnexpectProbes(prefix wire.Index) { t.plane.early.probes.Remove(prefix, t.Tunnel) }
 
 // keepEarly returns false if no handshake awaits the index, or one has just made its tunnel.
 func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path, stamp mono.Time) bool {

@@ -27,7 +27,7 @@ type peerFrames struct {
 }
 
 // SetLaneFrames says whether the run of the peer that t belongs to takes relay frames as lane data.
-func (t *Tunnel) SetLaneFrames(takes bool) { t.agree(&t.peer.frames.agreed, takes) }
+func (t Lanes) SetLaneFrames(takes bool) { t.agree(&t.peer.frames.agreed, takes) }
 
 // LaneFrames returns what SetLaneFrames was last told of that run.
 func (t *Tunnel) LaneFrames() bool { return t.hasAgreed(&t.peer.frames.agreed) }
@@ -46,7 +46,7 @@ func (t *Tunnel) hasAgreed(epoch *atomic.Uint64) bool {
 }
 
 // FrameOverhead returns how much more of t's path MTU a relayed tunnel's packet takes than one of t's own.
-func (t *Tunnel) FrameOverhead() int {
+func (t Lanes) FrameOverhead() int {
 	if t.LaneFrames() {
 		return wire.FrameOverhead
 	}
@@ -54,7 +54,7 @@ func (t *Tunnel) FrameOverhead() int {
 }
 
 // LongestFrame returns the path MTU at which all frames to t's peer, of either form, would so far have crossed whole.
-func (t *Tunnel) LongestFrame() int { return int(t.peer.frames.longest.Load()) }
+func (t Lanes) LongestFrame() int { return int(t.peer.frames.longest.Load()) }
 
 func (f *peerFrames) noteLength(n int) {
 	if int32(n) > f.longest.Load() {

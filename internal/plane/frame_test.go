@@ -49,7 +49,7 @@ func relayThroughFaults(t *testing.T, seed uint64, longest int) (passed [][]byte
 	if entry == 1000 && len(passed) < 100 {
 		t.Fatalf("with seed %d, only %d frames were passed on", seed, len(passed))
 	}
-	return passed, []any{p.b.Stats(), p.ba.Base().Traffic()}
+	return passed, []any{p.b.Stats(), p.ba.Lanes().Base().Traffic()}
 }
 
 func TestASeriesOfFramesIsTakenAsTheyWouldBeSingly(t *testing.T) {

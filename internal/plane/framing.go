@@ -42,7 +42,7 @@ const (
 func (it *item) plan(leg *sender) int {
 	t := leg.lane.tunnel
 	if leg == t.nebula.tx {
-		return it.planForNebula(t.nebulaMTU())
+		return it.planForNebula(t.Nebula().nebulaMTU())
 	}
 	if it.marker != 0 {
 		it.framing = asMarker

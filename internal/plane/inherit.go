@@ -353,7 +353,7 @@ func (t *Tunnel) inheritLanes(s *handover.Session, ports int, now mono.Time) err
 	for number, saved := range s.Lanes {
 		l, err := t.base, error(nil)
 		if number > 0 {
-			l, err = t.OpenLane(LaneSpec{
+			l, err = t.Lanes().OpenLane(LaneSpec{
 				Number: number, LocalIndex: wire.Index(saved.LocalIndex), RemoteIndex: wire.Index(saved.RemoteIndex), Send: saved.Send, Recv: saved.Recv,
 			})
 		}

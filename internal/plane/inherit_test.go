@@ -88,7 +88,7 @@ func (p *pair) upgradeReceiverAfter(n int) []datagram {
 func TestAPacketThatHasComeInPartOutlivesItsReceiversUpgrade(t *testing.T) {
 	t.Run("in pieces", func(t *testing.T) {
 		w, p := newPair(t, true)
-		p.ab.SetMTU(700)
+		p.ab.Lanes().SetMTU(700)
 		s := newStream(p.a, p.b)
 		s.send(1)
 		w.arrive(p.upgradeReceiverAfter(1)...)

@@ -20,8 +20,8 @@ func TestIntakeDropsOnlyNewSegmentsOfABusyTransfer(t *testing.T) {
 		}
 		return p.b.Stats().Drops[plane.DropWindowQueue] - before
 	}
-	p.ba.SetIntake(1)
-	if n := refused(0, 1, 2, 3, 4, 5, 6, 7, 8, 9); n != 4 || p.ba.Counters().Refused != 4 {
+	p.ba.Nebula().SetIntake(1)
+	if n := refused(0, 1, 2, 3, 4, 5, 6, 7, 8, 9); n != 4 || p.ba.Nebula().Counters().Refused != 4 {
 		t.Errorf("%d of 10 segments were dropped, where a burst holds 6", n)
 	}
 	if refused(3) != 0 {
@@ -34,7 +34,7 @@ func TestIntakeDropsOnlyNewSegmentsOfABusyTransfer(t *testing.T) {
 	s.send(10)
 	w.flow()
 	s.expectLost(0)
-	if p.ba.SetIntake(0); refused(12, 13) != 0 {
+	if p.ba.Nebula().SetIntake(0); refused(12, 13) != 0 {
 		t.Error("a segment was dropped with no limit")
 	}
 }

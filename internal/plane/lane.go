@@ -65,9 +65,9 @@ type LaneSpec struct {
 }
 
 // OpenLane installs a lane. It receives at once, and sends once it is steered.
-func (t *Tunnel) OpenLane(spec LaneSpec) (*Lane, error) {
+func (t Lanes) OpenLane(spec LaneSpec) (*Lane, error) {
 	l := &Lane{
-		tunnel: t, number: spec.Number, local: spec.LocalIndex, remote: spec.RemoteIndex,
+		tunnel: t.Tunnel, number: spec.Number, local: spec.LocalIndex, remote: spec.RemoteIndex,
 		send: spec.Send, recv: spec.Recv,
 	}
 	if err := t.plane.sessions.Put(l.local, l); err != nil {
@@ -83,7 +83,7 @@ func (t *Tunnel) OpenLane(spec LaneSpec) (*Lane, error) {
 }
 
 // CloseLanes moves the flows off every lane but the base. The lanes go on receiving until RemoveClosedLanes, or the next call.
-func (t *Tunnel) CloseLanes() {
+func (t Lanes) CloseLanes() {
 	t.removeClosedLanes()
 	t.placer.SetLanes(nil)
 	t.eachLane(func(l *Lane) {
@@ -96,7 +96,7 @@ func (t *Tunnel) CloseLanes() {
 }
 
 // RemoveClosedLanes does so once all that came before a deadline has been read, and otherwise returns when to call again.
-func (t *Tunnel) RemoveClosedLanes(deadline, now mono.Time) mono.Time {
+func (t Lanes) RemoveClosedLanes(deadline, now mono.Time) mono.Time {
 	if len(t.former.lanes) == 0 {
 		return mono.Never
 	}
@@ -107,7 +107,7 @@ func (t *Tunnel) RemoveClosedLanes(deadline, now mono.Time) mono.Time {
 	return mono.Never
 }
 
-func (t *Tunnel) removeClosedLanes() {
+func (t Lanes) removeClosedLanes() {
 	for _, l := range t.former.lanes {
 		l.remove()
 	}
@@ -141,13 +141,13 @@ func (t *Tunnel) eachLane(visit func(*Lane)) {
 }
 
 // Base returns the base tunnel's own lane, which starts out on the tunnel's primary path.
-func (t *Tunnel) Base() *Lane { return t.base }
+func (t Lanes) Base() *Lane { return t.base }
 
 // Placer returns what spreads t's flows over its lanes.
-func (t *Tunnel) Placer() *place.Placer { return &t.placer }
+func (t Lanes) Placer() *place.Placer { return &t.placer }
 
 // LanePSK returns the secret that binds a lane handshake to this tunnel.
-func (t *Tunnel) LanePSK() [32]byte {
+func (t Lanes) LanePSK() [32]byte {
 	initiator, responder := t.nebula.send, t.nebula.recv
 	if !t.initiator {
 		initiator, responder = responder, initiator
@@ -156,7 +156,7 @@ func (t *Tunnel) LanePSK() [32]byte {
 }
 
 // SetMTU makes packets longer than mtu cross in slices. Zero lifts the limit.
-func (t *Tunnel) SetMTU(mtu int) { t.mtu.Store(int32(mtu)) }
+func (t Lanes) SetMTU(mtu int) { t.mtu.Store(int32(mtu)) }
 
 // Steer starts a new leg on path, and retires the old one as Retire does. It
 // fails only when the leg numbers have run out, long after Tunnel.Worn.

@@ -47,7 +47,7 @@ func TestMergedPacketsComeOutAsTheyWentIn(t *testing.T) {
 	for seed := range uint64(40) {
 		w, p := newPair(t, true)
 		random := rand.New(rand.NewPCG(seed, 1))
-		p.ab.SetMTU([]int{0, 0, 1200, 600}[seed%4])
+		p.ab.Lanes().SetMTU([]int{0, 0, 1200, 600}[seed%4])
 		flows := [][2]netip.AddrPort{{portOf(p.a.v4, 1), portOf(p.b.v4, openPort)}, {portOf(p.a.v6, 1), portOf(p.b.v6, openPort)}}
 		for _, f := range flows {
 			pastTails(p, f[0], f[1])

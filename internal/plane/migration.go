@@ -14,7 +14,7 @@ import (
 // A Nebula peer's pacer keeps its data in order when that changes path or tunnel. These are the steps that also need its keys.
 
 // handOn calls replace, which gives a Nebula peer's data to another tunnel than t. What threads have begun on t still goes first.
-func (t *Tunnel) handOn(replace func()) {
+func (t Nebula) handOn(replace func()) {
 	s, pc := t.nebula.tx, &t.peer.pacer
 	pc.Await(&s.line, s.limit)
 	replace()
@@ -27,7 +27,7 @@ func (t *Tunnel) handOn(replace func()) {
 }
 
 // SetDrain tells the plane the longest that a datagram is expected to take to reach a Nebula peer.
-func (t *Tunnel) SetDrain(d time.Duration) {
+func (t Nebula) SetDrain(d time.Duration) {
 	t.rank.SetTransit(d)
 	t.peer.pacer.SetTransit(d)
 }
@@ -42,7 +42,7 @@ func (t *Tunnel) SetPath(to Path) {
 
 // Drain sends tests with a label behind the last datagram for a Nebula peer, and holds back all that follow. The
 // caller may then change the path or the primary, and must end the hold: by Drained, or by FailOver.
-func (t *Tunnel) Drain(label wire.Label, now mono.Time) {
+func (t Nebula) Drain(label wire.Label, now mono.Time) {
 	own, pc := &t.plane.own, &t.peer.pacer
 	own.mu.Lock()
 	defer own.mu.Unlock()
@@ -60,7 +60,7 @@ func (t *Tunnel) Drain(label wire.Label, now mono.Time) {
 
 // Drained sends what Drain has held. The peer may now roam to a faster path,
 // so for a while its own datagrams wait at a gap, which those still on the old path will fill.
-func (t *Tunnel) Drained(now mono.Time) {
+func (t Nebula) Drained(now mono.Time) {
 	own, pc := &t.plane.own, &t.peer.pacer
 	own.mu.Lock()
 	drain := pc.Drained(own.out.paced(), now)
@@ -90,29 +90,29 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 		own.out.repeat(to, due, now)
 	}, now)
 	// Nebula counts the skip as loss, so an idle tunnel is spared it.
-	if t.MayStraggle(now) {
+	if t.Nebula().MayStraggle(now) {
 		own.out.skip(t, single.Window, now)
 	}
 	t.path.Store(&to)
 }
 
 // SetUnproved says whether a Nebula peer has been sent data that is not known to have arrived.
-func (t *Tunnel) SetUnproved(unproved bool) { t.nebula.unproved = unproved }
+func (t Nebula) SetUnproved(unproved bool) { t.nebula.unproved = unproved }
 
 // MayStraggle reports whether data for a Nebula peer may be on its way. What is known of recent data may be a guess, or out of date.
-func (t *Tunnel) MayStraggle(now mono.Time) bool {
+func (t Nebula) MayStraggle(now mono.Time) bool {
 	spoke := t.last.dataSpoke.Get()
 	return t.nebula.unproved || spoke != 0 && now.Sub(spoke) < tail.Life
 }
 
 // LeaveFirstWindow must precede the first relay frame to Nebula 1.9 or older, which
 // admits one with a counter below single.FirstWindow however far its window has been moved.
-func (t *Tunnel) LeaveFirstWindow(now mono.Time) {
+func (t Nebula) LeaveFirstWindow(now mono.Time) {
 	own := &t.plane.own
 	own.mu.Lock()
 	defer own.mu.Unlock()
 	if next := t.nebula.tx.next.Load(); next < single.FirstWindow {
-		own.out.skip(t, int(single.FirstWindow-next), now)
+		own.out.skip(t.Tunnel, int(single.FirstWindow-next), now)
 	}
 }
 
@@ -121,7 +121,7 @@ type SealedClose [wire.Overhead]byte
 
 // SealClose returns the same on each call. Its counter is one that nothing else uses, and is above any replay window.
 // It also records our own index.
-func (t *Tunnel) SealClose() SealedClose {
+func (t Nebula) SealClose() SealedClose {
 	own := &t.plane.own
 	own.mu.Lock()
 	defer own.mu.Unlock()
@@ -129,15 +129,15 @@ func (t *Tunnel) SealClose() SealedClose {
 }
 
 // SealFinalClose returns one with the next counter. It is for a tunnel that will send nothing more, or it could fall out of the peer's window.
-func (t *Tunnel) SealFinalClose(now mono.Time) SealedClose {
+func (t Nebula) SealFinalClose(now mono.Time) SealedClose {
 	own := &t.plane.own
 	own.mu.Lock()
 	defer own.mu.Unlock()
-	return t.sealClose(own.out.skip(t, 1, now))
+	return t.sealClose(own.out.skip(t.Tunnel, 1, now))
 }
 
 // sealClose is called under ownSender.mu.
-func (t *Tunnel) sealClose(counter uint64) SealedClose {
+func (t Nebula) sealClose(counter uint64) SealedClose {
 	header := wire.Header{Type: wire.TypeClose, Index: t.base.remote, Counter: counter}.Append(nil)
 	return SealedClose(t.nebula.tx.key.Seal(slices.Clone(header), t.plane.own.out.nonce.Of(&t.nebula.tx.key, counter), nil, header))
 }

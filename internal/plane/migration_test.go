@@ -40,7 +40,7 @@ func TestTwoTunnelsToANebulaPeerAreNotInterleaved(t *testing.T) {
 func TestMoveByChoiceWaitsForTheOldPathAndSkipsNothing(t *testing.T) {
 	w, p := newPair(t, false)
 	s := newStream(p.a, p.b)
-	p.ab.SetDrain(20 * ms)
+	p.ab.Nebula().SetDrain(20 * ms)
 	s.send(1)
 	p.ab.SetPath(p.b.via(1))
 	s.send(5)
@@ -71,7 +71,7 @@ func TestDrainHoldsUntilItIsEndedAndTestsAheadOfWhatItHolds(t *testing.T) {
 	w, p := newPair(t, false)
 	s := newStream(p.a, p.b)
 	s.send(1)
-	p.ab.Drain(wire.MaxLabel, w.now)
+	p.ab.Nebula().Drain(wire.MaxLabel, w.now)
 	p.ab.SetPath(p.b.via(1))
 	s.send(5)
 	w.pass(time.Second)
@@ -82,7 +82,7 @@ func TestDrainHoldsUntilItIsEndedAndTestsAheadOfWhatItHolds(t *testing.T) {
 		}
 	}
 	sent := len(w.wire)
-	p.ab.Drained(w.now)
+	p.ab.Nebula().Drained(w.now)
 	if w.pass(4 * ms); len(w.wire) != sent {
 		t.Fatal("data left while Nebula 1.12 could still be delivering what came before the test")
 	}
@@ -99,14 +99,14 @@ func TestSlowThreadDoesNotUseAPathThatHasDrained(t *testing.T) {
 	w, p := newPair(t, false)
 	s := newStream(p.a, p.b)
 	s.send(1)
-	p.ab.Drain(wire.MaxLabel, w.now)
+	p.ab.Nebula().Drain(wire.MaxLabel, w.now)
 	slow, q := p.a.NewOutbound(p.a), queue{offloadtest.Super(s.packet(100), 0)}
 	if _, _, err := slow.Take(p.a.ingress, &q, w.now); err != nil {
 		t.Fatal(err)
 	}
 	p.ab.SetPath(p.b.via(1))
 	w.flow()
-	p.ab.Drained(w.now)
+	p.ab.Nebula().Drained(w.now)
 	slow.Flush(w.now)
 	if w.pass(6 * ms); len(w.wire) != 1 || w.wire[0].port != 1 {
 		t.Errorf("its datagram did not take the new path: %+v", w.wire)
@@ -133,7 +133,7 @@ func TestForcedMoveDropsWhatADrainHolds(t *testing.T) {
 	w, p := newPair(t, false)
 	s := newStream(p.a, p.b)
 	s.send(1)
-	p.ab.Drain(wire.MaxLabel, w.now)
+	p.ab.Nebula().Drain(wire.MaxLabel, w.now)
 	s.send(5)
 	p.ab.FailOver(p.b.via(1), false, w.now, w.now)
 	s.send(1)

@@ -111,7 +111,7 @@ func play(t *testing.T, rough bool) {
 			"steer": func(*rapid.T) {
 				// A receiver drains only a lane's last eight legs.
 				if legs++; legs < 8 || rough {
-					[]*plane.Lane{l, p.ab.Base()}[draw(2)].Steer(p.b.via(port.Draw(rt, "port")), drains[draw(len(drains))])
+					[]*plane.Lane{l, p.ab.Lanes().Base()}[draw(2)].Steer(p.b.via(port.Draw(rt, "port")), drains[draw(len(drains))])
 				}
 			},
 			"new base": func(*rapid.T) {
@@ -164,7 +164,7 @@ func TestRelayToDirectLosesNothing(t *testing.T) {
 	s.send(10)
 	w.flow()
 	s.expectLost(0)
-	overtake(w, s, 0, func() { p.ab.Base().Steer(b.via(0), drain) })
+	overtake(w, s, 0, func() { p.ab.Lanes().Base().Steer(b.via(0), drain) })
 	w.flow()
 	s.expectLost(0)
 	if len(r.writes) != 0 {
@@ -244,7 +244,7 @@ func TestHeldPacketsGoWithTheirPeer(t *testing.T) {
 func TestForgottenFlowAdmitsNoStragglerAndCanResume(t *testing.T) {
 	w, p, l, s := onLane(t)
 	overtake(w, s, 5, func() { l.Steer(p.b.via(5), 0) })
-	p.ab.Base().Steer(p.b.via(6), 0)
+	p.ab.Lanes().Base().Steer(p.b.via(6), 0)
 	s.received()
 	w.pass(2 * order.FlowIdle)
 	if p.b.Sweep(w.now); p.b.Stats().InboundFlows != 0 {
@@ -294,7 +294,7 @@ func TestKeysStopAtTheirLimits(t *testing.T) {
 		w.flow()
 		s.expectLost(5)
 		if p.a.expectDrops(drops{plane.DropKeyExhausted: 5}); laneway {
-			p.ab.Base().Steer(p.b.via(0), 0)
+			p.ab.Lanes().Base().Steer(p.b.via(0), 0)
 			s.send(5)
 			w.flow()
 			s.expectLost(5)
@@ -360,7 +360,7 @@ func TestFragmentsWithNoFirstLeaveADeadLeg(t *testing.T) {
 	w, p := newPair(t, true)
 	later := offloadtest.Plain(packettest.Fragments(newStream(p.a, p.b).packet(3000), 1, 1200)[1])
 	p.a.read(later)
-	p.ab.Base().Steer(p.b.via(1), 0)
+	p.ab.Lanes().Base().Steer(p.b.via(1), 0)
 	if p.a.read(later); len(w.take(1)) != 1 {
 		t.Error("the fragment took the dead leg")
 	}

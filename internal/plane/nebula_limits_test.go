@@ -22,7 +22,7 @@ func TestNebulaThatGoesBackForOneBurstLosesNothing(t *testing.T) {
 
 func TestSealedCloseAddsLittleToNebulasCountOfLostPackets(t *testing.T) {
 	_, p := newPair(t, false)
-	sealed := p.ab.SealClose()
+	sealed := p.ab.Nebula().SealClose()
 	var symptom error
 	if counter := must(wire.ParseHeader(sealed[:])).Counter; counter > 1<<20 {
 		symptom = fmt.Errorf("a new tunnel's close has the counter %d", counter)

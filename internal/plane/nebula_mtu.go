@@ -20,7 +20,7 @@ const (
 	outerV6, leastV6MTU = 48, 1280
 )
 
-func (t *Tunnel) nebulaMTU() int {
+func (t Nebula) nebulaMTU() int {
 	if t.path.Load().Relay != nil {
 		return NebulaRelayedMTU
 	}
@@ -31,7 +31,7 @@ func (t *Tunnel) nebulaMTU() int {
 func (p *Plane) SetNarrow(pathMTUs map[netip.Addr]int) { p.pathMTUs.Store(&pathMTUs) }
 
 // wholeMTU returns the longest that a packet which may not be fragmented can be.
-func (t *Tunnel) wholeMTU(info *packet.Info) int {
+func (t Nebula) wholeMTU(info *packet.Info) int {
 	mtu, path := t.nebulaMTU(), t.path.Load()
 	// The kernel may have learnt it by another link, so only TCP is held to it, which loses nothing by that.
 	if path.Link == 0 || path.Relay != nil || !path.Addr.Addr().Is6() || info.Proto != packet.TCP {
@@ -50,7 +50,7 @@ func (o *Outbound) tooLong(it *item, t *Tunnel) bool {
 	if t.Laneway() {
 		return false
 	}
-	mtu := t.wholeMTU(&it.Info)
+	mtu := t.Nebula().wholeMTU(&it.Info)
 	if it.SegmentLen() <= mtu || packet.MayFragment(it.Data, &it.Info) {
 		return false
 	}

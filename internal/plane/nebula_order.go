@@ -58,14 +58,14 @@ func (d *datagram) nebulaRank(now mono.Time) uint64 {
 }
 
 // ProveReturn takes the counter of the reply to a test that has followed an EventReturned.
-func (t *Tunnel) ProveReturn(counter uint64) { t.rank.Prove(counter) }
+func (t Nebula) ProveReturn(counter uint64) { t.rank.Prove(counter) }
 
 // JustTakenUp reports whether a Nebula peer may be changing to t, or did so lately that its data on an earlier tunnel could be taken for stragglers.
-func (t *Tunnel) JustTakenUp(now mono.Time) bool {
+func (t Nebula) JustTakenUp(now mono.Time) bool {
 	t.nebula.rx.mu.Lock()
 	defer t.nebula.rx.mu.Unlock()
 	return len(t.nebula.rx.aside.byClass[changeClass]) > 0 || t.rank.JustRaised(now)
 }
 
 // Closed says that the peer has been sent a close for t, and so will not go back to it.
-func (t *Tunnel) Closed(now mono.Time) { t.rank.Closed(now) }
+func (t Nebula) Closed(now mono.Time) { t.rank.Closed(now) }

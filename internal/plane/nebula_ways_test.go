@@ -56,7 +56,7 @@ func TestAReturnByAnotherWayIsBelievedOnlyWhileItIsProved(t *testing.T) {
 	if !slices.ContainsFunc(old.b.events, func(e plane.Event) bool { return e.Kind == plane.EventReturned }) {
 		t.Fatal("no proof was asked for")
 	}
-	old.ba.ProveReturn(must(wire.ParseHeader(unproved[4].data)).Counter)
+	old.ba.Nebula().ProveReturn(must(wire.ParseHeader(unproved[4].data)).Counter)
 	flow.five()
 	flow.expectLost(10)
 
@@ -71,7 +71,7 @@ func TestAReturnByAnotherWayIsBelievedOnlyWhileItIsProved(t *testing.T) {
 
 func TestANewTunnelOnAQuickerWayWaitsForTheOldOnesData(t *testing.T) {
 	w, old := newPair(t, false)
-	old.ba.SetDrain(80 * ms)
+	old.ba.Nebula().SetDrain(80 * ms)
 	flow := newStream(old.a, old.b)
 	flow.five()
 	w.pass(time.Second)
@@ -86,7 +86,7 @@ func TestANewTunnelOnAQuickerWayWaitsForTheOldOnesData(t *testing.T) {
 
 func TestDataThatOvertakesItsHandshakeByAQuickerWayFollowsTheOldTunnels(t *testing.T) {
 	w, old := newPair(t, false)
-	old.ba.SetDrain(80 * ms)
+	old.ba.Nebula().SetDrain(80 * ms)
 	flow := newStream(old.a, old.b)
 	flow.five()
 	w.pass(time.Second)
@@ -108,7 +108,7 @@ func TestANewTunnelWaitsForTheOldOnesDataAtAGap(t *testing.T) {
 	w, old := newPair(t, false)
 	flow := newStream(old.a, old.b)
 	flow.five()
-	old.ba.Drained(w.now)
+	old.ba.Nebula().Drained(w.now)
 	old.ab.Send(wire.TypeTest, wire.SubtypeTestRequest, nil, w.now)
 	w.take()
 	flow.five()
@@ -126,7 +126,7 @@ func TestAHandshakeFollowsTheDataThatHasPassedTheGate(t *testing.T) {
 	if _, _, err := slow.Take(p.a.ingress, &q, w.now); err != nil {
 		t.Fatal(err)
 	}
-	p.ab.SendRawBehind(p.b.via(0), wire.Header{Counter: 1}.Append(nil), w.now)
+	p.ab.Nebula().SendRawBehind(p.b.via(0), wire.Header{Counter: 1}.Append(nil), w.now)
 	slow.Flush(w.now)
 	w.pass(100 * ms)
 	if at := slices.IndexFunc(w.wire, func(d datagram) bool { return len(d.data) == wire.HeaderLen }); at != 201 {
@@ -139,7 +139,7 @@ func TestALateFailoverSkipsOnlyPastUnprovedData(t *testing.T) {
 		w, p := newPair(t, false)
 		s := newStream(p.a, p.b)
 		s.send(1)
-		p.ab.SetUnproved(unproved)
+		p.ab.Nebula().SetUnproved(unproved)
 		w.pass(time.Minute)
 		p.ab.FailOver(p.b.via(1), false, 0, w.now)
 		s.send(1)

@@ -28,7 +28,7 @@ func TestPacketsWithOptionsCrossAsTheKernelWouldCutThem(t *testing.T) {
 		for _, laneway := range []bool{true, false} {
 			for _, shape := range []struct{ payload, segment, mtu int }{{800, 0, 0}, {3000, 800, 0}, {40000, 800, 0}, {40000, 800, 600}} {
 				w, p := newPair(t, laneway)
-				p.ab.SetMTU(shape.mtu)
+				p.ab.Lanes().SetMTU(shape.mtu)
 				src, hop := p.a.v4, p.b.v4
 				if c.v6 {
 					src, hop = p.a.v6, p.b.v6

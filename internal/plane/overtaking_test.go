@@ -166,7 +166,7 @@ func TestNebulaThatLeavesItsRelayLosesNothing(t *testing.T) {
 		a, r, b := w.start(1), w.start(2), w.start(3)
 		toB, toA := w.relay(a, r, b)
 		p := w.handshake(a, b, false, toB, toA).promote()
-		p.ba.SetDrain(50 * ms)
+		p.ba.Nebula().SetDrain(50 * ms)
 		flow := newStream(a, b)
 		flow.sendPaced(10)
 		w.flow()

@@ -51,12 +51,12 @@ func (t *Tunnel) SendOn(path Path, typ wire.Type, sub wire.Subtype, body []byte,
 const ControlOverhead = 8
 
 // SendControl sends a lane control message, and returns when it left.
-func (t *Tunnel) SendControl(path Path, body []byte, now mono.Time) mono.Time {
+func (t Lanes) SendControl(path Path, body []byte, now mono.Time) mono.Time {
 	return t.SendControlAs(t.controlClass(&path), path, body, now)
 }
 
 // SendControlAs is SendControl in the Class that has a TOS.
-func (t *Tunnel) SendControlAs(tos uint8, path Path, body []byte, now mono.Time) mono.Time {
+func (t Lanes) SendControlAs(tos uint8, path Path, body []byte, now mono.Time) mono.Time {
 	own := &t.plane.own
 	// Only the control goroutine uses own.body, and the class of control.tx.
 	own.body = append(binary.BigEndian.AppendUint64(own.body[:0], t.epoch.id), body...)

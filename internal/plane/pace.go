@@ -6,7 +6,7 @@ import (
 )
 
 // SetRate sets how many full datagrams a second a Nebula peer is sent at most.
-func (t *Tunnel) SetRate(rate float64) { t.peer.pacer.SetRate(rate) }
+func (t Nebula) SetRate(rate float64) { t.peer.pacer.SetRate(rate) }
 
 // pace gives a batch for a Nebula peer to its pacer.
 func (w *writer) pace(c *sendBatch, now mono.Time) {
@@ -42,7 +42,7 @@ func (s *pacedSink) Emit(b single.Batch[*sender], now mono.Time) {
 func (*pacedSink) HoldsFrames(path Path, now mono.Time) bool { return HoldsFrames(path, now) }
 
 // SendRawBehind is SendRaw for a datagram that must not pass the data which has been through t's gate. It does if that data cannot move.
-func (t *Tunnel) SendRawBehind(path Path, datagram []byte, now mono.Time) {
+func (t Nebula) SendRawBehind(path Path, datagram []byte, now mono.Time) {
 	p := t.plane
 	if !p.permits(nil, path) || HoldsFrames(t.Path(), now) || t.peer.pacer.Draining() {
 		p.SendRaw(path, datagram, now)

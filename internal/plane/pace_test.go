@@ -59,7 +59,7 @@ func TestPacingQueueIsBounded(t *testing.T) {
 func TestAMoveHoldsMoreThanThePacingQueueAndLosesNothing(t *testing.T) {
 	w, p := newPair(t, false)
 	s := newStream(p.a, p.b)
-	p.ab.SetDrain(300 * ms)
+	p.ab.Nebula().SetDrain(300 * ms)
 	s.send(1)
 	p.ab.SetPath(p.b.via(1))
 	for range 600 { // a third of the pace

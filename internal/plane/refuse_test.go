@@ -125,8 +125,8 @@ func TestKeyVectors(t *testing.T) {
 	}
 	tunnel := must(a.AddTunnel(spec, w.now))
 	probe := (&wire.Probe{ID: 7}).Append(nil)
-	tunnel.SendControl(b.via(0), probe, w.now)
-	psk, declared := tunnel.LanePSK(), binary.BigEndian.AppendUint64(nil, epoch)
+	tunnel.Lanes().SendControl(b.via(0), probe, w.now)
+	psk, declared := tunnel.Lanes().LanePSK(), binary.BigEndian.AppendUint64(nil, epoch)
 	for _, v := range []struct {
 		got, derived []byte
 		want         string
@@ -261,7 +261,7 @@ func TestLongDatagramsAreNotQueuedForControl(t *testing.T) {
 	p.a.SendRaw(p.b.via(0), append(wire.Header{Counter: 1}.Append(nil), long...), w.now)
 	p.a.SendRaw(p.b.via(0), append(wire.Header{Type: wire.TypeTest}.Append(nil), long...), w.now) // a request, which Send would cut short
 	p.ab.Send(wire.TypeTest, wire.SubtypeTestReply, long, w.now)
-	p.ab.SendControl(p.b.via(0), append((&wire.Probe{ID: 1}).Append(nil), long...), w.now)
+	p.ab.Lanes().SendControl(p.b.via(0), append((&wire.Probe{ID: 1}).Append(nil), long...), w.now)
 	w.flow()
 	p.b.expectDrops(drops{plane.DropBadHeader: 3})
 	if len(p.b.events) != 1 || p.b.events[0].Kind != plane.EventLaneControl || len(p.b.events[0].Body) > 9001 {

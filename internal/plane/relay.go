@@ -125,7 +125,7 @@ func (r *Relay) sample(outbound bool, datagrams ...[]byte) {
 }
 
 // Framed returns when a relay frame in Nebula's form last left on t, or 0.
-func (t *Tunnel) Framed() mono.Time { return t.last.framed.Get() }
+func (t Lanes) Framed() mono.Time { return t.last.framed.Get() }
 
 // readFrame adds to an EventUnknownIndex what its frame holds, and reports whether that is a handshake or data of Nebula's kind.
 func (e *Event) readFrame(framed []byte) bool {

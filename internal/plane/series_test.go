@@ -47,7 +47,7 @@ func throughFaults(t *testing.T, seed uint64, longest int) (r reception) {
 	tr := &transfer{pair: p, src: portOf(p.a.v4, 1), dst: portOf(p.b.v4, openPort)}
 	random := rand.New(rand.NewPCG(seed, 0))
 	p.ab.SetStreams(seed%3 == 0)
-	p.ab.SetMTU(1000)
+	p.ab.Lanes().SetMTU(1000)
 	for range 6 {
 		for range 5 {
 			tr.send(30000, seed%3 != 1)
@@ -65,7 +65,7 @@ func throughFaults(t *testing.T, seed uint64, longest int) (r reception) {
 		w.flow()
 	}
 	w.pass(1000 * ms) // for what is held
-	base := p.ba.Base()
+	base := p.ba.Lanes().Base()
 	r.delivered = make([]byte, tr.sent)
 	for _, write := range p.b.writes {
 		for _, b := range offloadtest.Packets(write) {

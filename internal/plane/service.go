@@ -26,7 +26,7 @@ func (e Event) ServiceMessage() (m ServiceMessage, ok bool) {
 func (p *Plane) SendService(m ServiceMessage, now mono.Time) bool {
 	t := p.peers.primary(m.Peer)
 	if t != nil && t.Laneway() {
-		t.SendControl(*t.route(), append([]byte{byte(m.Service)}, m.Body...), now)
+		t.Lanes().SendControl(*t.route(), append([]byte{byte(m.Service)}, m.Body...), now)
 	}
 	return t != nil
 }

@@ -12,7 +12,7 @@ import (
 func TestSignedSegmentCrossesANarrowPathWhole(t *testing.T) {
 	for _, options := range [][]byte{append([]byte{1, 1, 19, 18}, noise(16)...), append([]byte{29, 16}, noise(14)...)} {
 		w, p := newPair(t, true)
-		p.ab.SetMTU(900)
+		p.ab.Lanes().SetMTU(900)
 		sent := packettest.TCP(portOf(p.a.v4, 179), portOf(p.b.v4, openPort), packettest.Segment{Seq: 1, Flags: packet.ACK, Options: options, Payload: noise(1200)})
 		p.a.read(offloadtest.Super(sent, 0))
 		for _, d := range w.take() {

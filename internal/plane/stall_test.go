@@ -62,7 +62,7 @@ func TestResentTailWaitsForWhatItHasPassed(t *testing.T) {
 			}
 			(&connection{pair: p, port: 2}).send(5000)
 			slow := w.take()
-			p.ab.Base().Resend(p.b.via(1), 0, w.now)
+			p.ab.Lanes().Base().Resend(p.b.via(1), 0, w.now)
 			tail, from := w.take()[1], p.a.via(1)
 			p.b.in.Open(plane.GSOBatch{Data: tail.data}, from, w.now, w.now)
 			p.b.in.Commit(w.now)

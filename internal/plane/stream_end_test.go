@@ -12,7 +12,7 @@ const leastWait = 2 * ms
 
 // stripe spreads the transfer over both its lanes.
 func (tr *transfer) stripe() {
-	tr.ab.Placer().SetLanes([]place.Lane{{}, {Usable: true, Striped: true}, {Usable: true, Striped: true}})
+	tr.ab.Lanes().Placer().SetLanes([]place.Lane{{}, {Usable: true, Striped: true}, {Usable: true, Striped: true}})
 }
 
 func (tr *transfer) stopStreams() {

@@ -165,7 +165,7 @@ func TestStreamDeliversEveryByteOnceAndInOrder(t *testing.T) {
 				case n < 6:
 					tr.use(r.IntN(3))
 				case n < 8:
-					tr.ab.SetMTU([]int{0, 600}[r.IntN(2)])
+					tr.ab.Lanes().SetMTU([]int{0, 600}[r.IntN(2)])
 				case tr.a.Stats().StreamBytesOut > 100<<10:
 				case n%2 == 0:
 					tr.send(1301+r.IntN(60000), true)
@@ -189,7 +189,7 @@ func TestLostEndOfAStreamIsRepairedWithNoPacketBehindIt(t *testing.T) {
 	for name, fault := range map[string]func(*transfer){
 		"same leg":     func(*transfer) {},
 		"failover":     func(tr *transfer) { tr.ab.Lane(1).Steer(tr.b.via(5), 0) },
-		"lanes closed": func(tr *transfer) { tr.ab.CloseLanes() },
+		"lanes closed": func(tr *transfer) { tr.ab.Lanes().CloseLanes() },
 		"tunnel replaced": func(tr *transfer) {
 			old := tr.ab
 			tr.pair = tr.w.connect(tr.a, tr.b, true, 7)

@@ -105,18 +105,18 @@ func (l *Lane) resend(path Path, pick tailPick, now mono.Time) {
 }
 
 // RepeatTail is a Lane's for a Nebula peer. It takes only a tail that is unanswered, and that last left before a given time.
-func (t *Tunnel) RepeatTail(before, now mono.Time) {
+func (t Nebula) RepeatTail(before, now mono.Time) {
 	if t.peer.tails.Unanswered() {
 		t.resend(t.Path(), tail.OneUnanswered(t.nebula.tx, before), now)
 	}
 }
 
 // ResendRetries sends the unanswered retries of a tunnel to a Nebula peer that has just been replaced, by the new one's path.
-func (t *Tunnel) ResendRetries(path Path, now mono.Time) {
+func (t Nebula) ResendRetries(path Path, now mono.Time) {
 	t.resend(path, tail.Retries(t.nebula.tx), now)
 }
 
-func (t *Tunnel) resend(path Path, pick tailPick, now mono.Time) {
+func (t Nebula) resend(path Path, pick tailPick, now mono.Time) {
 	own := &t.plane.own
 	own.mu.Lock()
 	defer own.mu.Unlock()

@@ -45,7 +45,7 @@ func (p *pair) steady(src, dst netip.AddrPort) {
 // failOver has a resend every tail by port 1, and lets that arrive.
 func (p *pair) failOver() {
 	if p.ab.Laneway() {
-		p.ab.Base().Resend(p.b.via(1), 0, p.w.now)
+		p.ab.Lanes().Base().Resend(p.b.via(1), 0, p.w.now)
 	} else {
 		p.ab.FailOver(p.b.via(1), false, 0, p.w.now)
 	}
@@ -94,7 +94,7 @@ func (p *pair) repeats() (copies []datagram) {
 	const timeout = 50 * ms
 	for more := true; more; copies = append(copies, p.w.take(1)...) {
 		p.w.pass(timeout / 2)
-		more = p.ab.Base().RepeatTail(p.b.via(1), timeout, p.w.now)
+		more = p.ab.Lanes().Base().RepeatTail(p.b.via(1), timeout, p.w.now)
 	}
 	return copies
 }
@@ -114,7 +114,7 @@ func TestATailThatMayBeLostIsRepeatedWithBackOff(t *testing.T) {
 		w, p := newPair(t, true)
 		flow := &connection{pair: p, port: 1}
 		flow.send(100)
-		c.play(flow, p.ab.Base())
+		c.play(flow, p.ab.Lanes().Base())
 		w.take()
 		copies := p.repeats()
 		for range 50 { // long after it has said that no more are to come
@@ -133,7 +133,7 @@ func TestATailThatMayBeLostOutlastsManyNewFlows(t *testing.T) {
 	w, p := newPair(t, true)
 	(&connection{pair: p, port: 1}).send(100)
 	w.take()
-	p.ab.Base().SuspectTails(0)
+	p.ab.Lanes().Base().SuspectTails(0)
 	for port := range uint16(50) {
 		(&connection{pair: p, port: 2 + port}).send(100)
 	}
@@ -169,11 +169,11 @@ func TestOnlyAnUnansweredTailIsRepeatedTowardNebula(t *testing.T) {
 		began := w.now
 		c.play(&connection{pair: p, port: 1})
 		w.take()
-		if p.ab.RepeatTail(began.Add(-ms), w.now); len(w.take()) > 0 {
+		if p.ab.Nebula().RepeatTail(began.Add(-ms), w.now); len(w.take()) > 0 {
 			t.Errorf("%s: a tail was repeated too soon", name)
 		}
 		for range 5 {
-			p.ab.RepeatTail(w.now, w.now)
+			p.ab.Nebula().RepeatTail(w.now, w.now)
 			w.pass(100 * ms)
 		}
 		if copies := len(w.take()); copies != c.copies {
@@ -300,16 +300,16 @@ func TestLastSegmentArrivesWholeAndOnceAtAnyPathMTU(t *testing.T) {
 		send := func(port uint16) {
 			p.a.read(offloadtest.Super(tcp(portOf(p.a.v4, port), portOf(p.b.v4, openPort), 0, sent), min(last, segment)))
 		}
-		p.ab.SetMTU(mtus.Draw(rt, "first MTU"))
+		p.ab.Lanes().SetMTU(mtus.Draw(rt, "first MTU"))
 		send(1)
 		w.arrive(slices.DeleteFunc(w.take(), func(datagram) bool { return rapid.Bool().Draw(rt, "lost") })...)
-		p.ab.Base().SuspectTails(0)
+		p.ab.Lanes().Base().SuspectTails(0)
 		mtu := mtus.Draw(rt, "later MTU")
-		p.ab.SetMTU(mtu)
+		p.ab.Lanes().SetMTU(mtu)
 		send(2)
 		w.flow()
 		for range rapid.IntRange(0, 2).Draw(rt, "moves") {
-			p.ab.Base().Steer(p.b.via(1), 0)
+			p.ab.Lanes().Base().Steer(p.b.via(1), 0)
 		}
 		copies := slices.DeleteFunc(p.repeats(), func(d datagram) bool { return len(d.data) > mtu+wire.Overhead })
 		for range rapid.IntRange(0, min(4, len(copies))).Draw(rt, "copies lost") {
@@ -336,7 +336,7 @@ func TestLastSegmentArrivesWholeAndOnceAtAnyPathMTU(t *testing.T) {
 
 func TestPathThatLetsShortSlicesPassTheirHeadsIsWaitedFor(t *testing.T) {
 	w, p := newPair(t, true)
-	p.ab.SetMTU(900)
+	p.ab.Lanes().SetMTU(900)
 	p.steady(portOf(p.a.v4, 1), portOf(p.b.v4, openPort))
 	for i := range uint32(10) {
 		p.a.read(offloadtest.Super(tcp(portOf(p.a.v4, 1), portOf(p.b.v4, openPort), 1000*i, noise(1000)), 0))
@@ -371,7 +371,7 @@ func TestResendCannotPassADatagramThatIsStillBeingSent(t *testing.T) {
 	sends := 0
 	out := p.a.NewOutbound(funcIO{send: func(int, []plane.GSOBatch) {
 		sends++
-		p.ab.Base().Resend(p.b.via(1), 0, w.now) // as if the sending thread had lost its core
+		p.ab.Lanes().Base().Resend(p.b.via(1), 0, w.now) // as if the sending thread had lost its core
 	}})
 	segment := packettest.TCP(portOf(p.a.v4, 1), portOf(p.b.v4, openPort), packettest.Segment{Payload: make([]byte, 5000)})
 	_, _, _ = out.Take(p.a.ingress, &queue{offloadtest.Super(segment, 1000)}, w.now)
@@ -379,14 +379,14 @@ func TestResendCannotPassADatagramThatIsStillBeingSent(t *testing.T) {
 	if early := len(w.take(1)); sends != 1 || early != 0 {
 		t.Errorf("%d tails left ahead of %d sends", early, sends)
 	}
-	if p.ab.Base().Resend(p.b.via(1), 0, w.now); len(w.take(1)) != 1 {
+	if p.ab.Lanes().Base().Resend(p.b.via(1), 0, w.now); len(w.take(1)) != 1 {
 		t.Error("the tail was not kept")
 	}
 }
 
 func TestLaneThatNeverHadAPathResendsNothing(t *testing.T) {
 	w, p := newPair(t, true)
-	l := must(p.ab.OpenLane(plane.LaneSpec{Number: 1, LocalIndex: 77, RemoteIndex: 78}))
+	l := must(p.ab.Lanes().OpenLane(plane.LaneSpec{Number: 1, LocalIndex: 77, RemoteIndex: 78}))
 	p.a.read(offloadtest.Plain(tcp(portOf(p.a.v4, 1), portOf(p.b.v4, openPort), 1, noise(100))))
 	w.take()
 	if l.Resend(p.b.via(1), 0, w.now); len(w.take()) != 0 {

@@ -55,7 +55,7 @@ func TestPacketsCostNoAllocation(t *testing.T) {
 			_, _, _ = out.Take(p.a.ingress, q, w.now)
 			out.Flush(w.now)
 		}
-		p.ab.SetRate(1e6) // to which a Nebula peer's pace would rise under this load
+		p.ab.Nebula().SetRate(1e6) // to which a Nebula peer's pace would rise under this load
 		for range 1000 {
 			round()
 		}

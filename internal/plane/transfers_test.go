@@ -23,7 +23,7 @@ func TestFinFreesATransfersPlace(t *testing.T) {
 		bulk  int
 	}{{0, 1}, {packet.FIN, 0}} {
 		p.a.read(p.burst(0), p.burst(0), p.burst(step.flags))
-		if got := p.ab.Placer().Loads(nil, w.now)[1].Bulk; got != step.bulk {
+		if got := p.ab.Lanes().Placer().Loads(nil, w.now)[1].Bulk; got != step.bulk {
 			t.Errorf("after flags %#x the lane has %d transfers, want %d", step.flags, got, step.bulk)
 		}
 	}

@@ -173,8 +173,8 @@ func (p *Plane) RemoveTunnel(t *Tunnel) {
 		return
 	}
 	t.eachLane(func(l *Lane) { l.Retire(0) })
-	t.CloseLanes()
-	t.removeClosedLanes()
+	t.Lanes().CloseLanes()
+	t.Lanes().removeClosedLanes()
 	for len(t.relays) > 0 {
 		p.RemoveRelay(t.relays[0])
 	}

@@ -77,7 +77,7 @@ func (t *Tunnel) askValidation() {
 }
 
 // Fence says whether t's own data is to wait at the gate, as it could pass that of an earlier tunnel.
-func (t *Tunnel) Fence(shut bool, now mono.Time) {
+func (t Nebula) Fence(shut bool, now mono.Time) {
 	switch {
 	case t.validation.fenced.Swap(shut) == shut:
 	case shut:

@@ -51,7 +51,7 @@ func TestECNIsCarriedAsInRFC6040(t *testing.T) {
 		for i := range uint8(32) {
 			inner, outer, v6 := i&3, i>>2&3, i >= 16
 			w, p := newPair(t, true)
-			p.ab.SetMTU(c.mtu)
+			p.ab.Lanes().SetMTU(c.mtu)
 			from, to := p.a.v4, p.b.v4
 			if v6 {
 				from, to = p.a.v6, p.b.v6
@@ -92,7 +92,7 @@ func TestECNIsCarriedAsInRFC6040(t *testing.T) {
 			if want != inner {
 				marks = 1
 			}
-			if report, _ := p.ba.Base().Received(); report.Marked != marks {
+			if report, _ := p.ba.Lanes().Base().Received(); report.Marked != marks {
 				t.Errorf("%s: %d in %d counted %d marks, and drops of %v", name, inner, outer, report.Marked, p.b.Stats().Drops)
 			}
 		}
@@ -142,8 +142,8 @@ func TestClassesHaveTheirOwnSequences(t *testing.T) {
 	w.arrive(sent...)
 	w.arrive(sent...)
 	p.b.expectDrops(drops{plane.DropReplay: uint64(len(sent))})
-	report, _ := p.ba.Base().Received()
-	if out := p.ab.Base().Sent(); len(p.b.packets()) != 3*len(streams) || report.Leg != out.Leg || uint64(report.Reached) != out.Datagrams || report.Count != report.Reached {
+	report, _ := p.ba.Lanes().Base().Received()
+	if out := p.ab.Lanes().Base().Sent(); len(p.b.packets()) != 3*len(streams) || report.Leg != out.Leg || uint64(report.Reached) != out.Datagrams || report.Count != report.Reached {
 		t.Errorf("sent %+v, and the peer reports %+v", out, report)
 	}
 }
@@ -154,7 +154,7 @@ func TestAFlowKeepsItsOrderWhenItsClassChanges(t *testing.T) {
 	s.sendAs(background, 5)
 	w.pass(10 * ms)
 	s.sendAs(expedited, 5)
-	p.ab.SendControl(p.b.via(0), []byte{0}, w.now)
+	p.ab.Lanes().SendControl(p.b.via(0), []byte{0}, w.now)
 	sent := w.take()
 	if probe := sent[len(sent)-1]; probe.tos != expedited {
 		t.Errorf("a probe has TOS %#x, where its lane's data has %#x", probe.tos, expedited)
@@ -163,7 +163,7 @@ func TestAFlowKeepsItsOrderWhenItsClassChanges(t *testing.T) {
 	w.arrive(sent...)
 	s.expectLost(0)
 
-	p.ab.Base().Steer(p.b.via(1), 10*ms)
+	p.ab.Lanes().Base().Steer(p.b.via(1), 10*ms)
 	s.sendAs(expedited, 5)
 	moved := w.take(1)
 	if len(moved) != 5 || moved[0].tos != expedited {
@@ -248,7 +248,7 @@ func TestACapCutsSuperPacketsAndMarksWhatItCan(t *testing.T) {
 			marks++
 		}
 	}
-	if report, _ := p.ba.Base().Received(); !bytes.Equal(got, payload) || marks == 0 || report.Marked != 0 {
+	if report, _ := p.ba.Lanes().Base().Received(); !bytes.Equal(got, payload) || marks == 0 || report.Marked != 0 {
 		t.Errorf("%d of %d bytes came, with %d marks, of which the path is blamed for %d", len(got), len(payload), marks, report.Marked)
 	}
 }
@@ -294,7 +294,7 @@ func TestMarksOnEverythingAreNotPassedOn(t *testing.T) {
 
 func marksAreBelievedFor(t *testing.T, control uint8, limit time.Duration) {
 	w, p := newPair(t, true)
-	p.ab.SendControl(p.ab.Path(), []byte{0}, w.now)
+	p.ab.Lanes().SendControl(p.ab.Path(), []byte{0}, w.now)
 	message := w.take()
 	message[0].tos = control
 	w.arrive(message...)

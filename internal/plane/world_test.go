@@ -290,8 +290,8 @@ func (p *pair) openLane() *plane.Lane {
 	p.numLanes++
 	ia, ib := wire.Index(p.w.next()), wire.Index(p.w.next())
 	forth, back := keys(p.w.serial)
-	must(p.ba.OpenLane(plane.LaneSpec{Number: p.numLanes, LocalIndex: ib, RemoteIndex: ia, Send: back, Recv: forth}))
-	l := must(p.ab.OpenLane(plane.LaneSpec{Number: p.numLanes, LocalIndex: ia, RemoteIndex: ib, Send: forth, Recv: back}))
+	must(p.ba.Lanes().OpenLane(plane.LaneSpec{Number: p.numLanes, LocalIndex: ib, RemoteIndex: ia, Send: back, Recv: forth}))
+	l := must(p.ab.Lanes().OpenLane(plane.LaneSpec{Number: p.numLanes, LocalIndex: ia, RemoteIndex: ib, Send: forth, Recv: back}))
 	l.Steer(p.b.via(p.numLanes), 0)
 	return l
 }
@@ -300,7 +300,7 @@ func (p *pair) openLane() *plane.Lane {
 func (p *pair) use(lane int) {
 	lanes := make([]place.Lane, 1+p.numLanes)
 	lanes[lane].Usable = true
-	p.ab.Placer().SetLanes(lanes)
+	p.ab.Lanes().Placer().SetLanes(lanes)
 }
 
 // relay gives a and b paths to each other through r. An entry takes its hop's index, as they share a key.

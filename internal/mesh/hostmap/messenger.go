@@ -54,7 +54,7 @@ func (m *Messenger) Handshake(to plane.Path, h wire.Header, body []byte, now mon
 // Rehandshake sends a message 1 that may end a tunnel at its peer, behind the data that is sealed for that tunnel.
 func (m *Messenger) Rehandshake(t *Tunnel, to plane.Path, body []byte, now mono.Time) {
 	m.Count.Tx.Handshake++
-	t.SendRawBehind(to, append(wire.Header{Counter: 1}.Append(nil), body...), now)
+	t.Nebula().SendRawBehind(to, append(wire.Header{Counter: 1}.Append(nil), body...), now)
 }
 
 // RecvError says that this host lacks an index.

@@ -87,13 +87,13 @@ func (t *Tunnel) Accept(controller PathController) {
 // MarkClosed follows the close of a tunnel that still receives.
 func (t *Tunnel) MarkClosed(now mono.Time) {
 	t.stage = Closing
-	t.Closed(now)
+	t.Nebula().Closed(now)
 }
 
 // BasePath returns the path that the tunnel's messages take. With a Laneway peer that need not be the primary path.
 func (t *Tunnel) BasePath() plane.Path {
 	if !t.Quirks().SinglePath {
-		return t.Base().Path()
+		return t.Lanes().Base().Path()
 	}
 	return t.Path()
 }

@@ -58,7 +58,7 @@ type closeState struct {
 func finalClose(t *hostmap.Tunnel, now mono.Time) plane.SealedClose {
 	s := hostmap.StateOf[closeState](t)
 	if s.final == (plane.SealedClose{}) {
-		s.final = t.SealFinalClose(now)
+		s.final = t.Nebula().SealFinalClose(now)
 	}
 	return s.final
 }
@@ -119,7 +119,7 @@ func (c *Closer) ended() []byte {
 func (c *Closer) Ensure(t *hostmap.Tunnel, now mono.Time) {
 	if t.Quirks().RevertsToOldTunnel && !hostmap.StateOf[closeState](t).ensured {
 		hostmap.StateOf[closeState](t).ensured = true
-		c.add(t.Peer.Addr, dueClose{sealed: t.SealClose(), tunnel: t, stranded: t.Relayed()}, now)
+		c.add(t.Peer.Addr, dueClose{sealed: t.Nebula().SealClose(), tunnel: t, stranded: t.Relayed()}, now)
 	}
 }
 
@@ -149,7 +149,7 @@ func (c *Closer) drop(d *dueCloses, i int) {
 // Adopt takes a new primary.
 func (c *Closer) Adopt(t *hostmap.Tunnel, now mono.Time) {
 	if t.Quirks().RevertsToOldTunnel {
-		c.record.add(t.SealClose(), holder{t.Peer.Addr, t.Relayed()})
+		c.record.add(t.Nebula().SealClose(), holder{t.Peer.Addr, t.Relayed()})
 	}
 	if d := c.byPeer[t.Peer.Addr]; d != nil {
 		hostmap.StateOf[closeState](t).unstranded = d.callAt != 0 && t.Initiator()
@@ -169,7 +169,7 @@ func (c *Closer) Release(t *hostmap.Tunnel, last bool, now mono.Time) {
 	if last && c.mesh.HasEntries(t) && t.Quirks().RelayPanicsOnMigration {
 		c.Ensure(t, now)
 	} else if s := hostmap.StateOf[closeState](t); t.Quirks().RevertsToOldTunnel && !s.ensured && !s.fenced {
-		c.record.remove(t.SealClose())
+		c.record.remove(t.Nebula().SealClose())
 	}
 }
 

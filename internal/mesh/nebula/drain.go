@@ -67,7 +67,7 @@ func (n *Paths) Drain(t *hostmap.Tunnel, now mono.Time) {
 	}
 	d.limit = n.Timers.New(func(now mono.Time) { n.undrained(t.Peer, now) })
 	d.limit.Set(now.Add(limit))
-	t.Drain(d.label, now)
+	t.Nebula().Drain(d.label, now)
 }
 
 // drainRoundTrip returns t's round trip. A tunnel that we answered has none at first, and then goes by the longest of its peer's others.
@@ -85,7 +85,7 @@ func drainRoundTrip(t *hostmap.Tunnel) time.Duration {
 func (n *Paths) drained(p *hostmap.Peer, now mono.Time) {
 	d := drainOf(p)
 	d.limit.Stop()
-	defer d.tunnel.Drained(now) // behind any fence
+	defer d.tunnel.Nebula().Drained(now) // behind any fence
 	d.tunnel = nil
 	if t := p.Primary(); n.Monitors(t) {
 		n.raiseFence(t, now)
@@ -111,7 +111,7 @@ func (n *Paths) Replaced(old *hostmap.Tunnel, now mono.Time) {
 	if old.Stage() != hostmap.Live || !n.controls(t) {
 		return
 	}
-	old.ResendRetries(t.Path(), now) // a long outage ends with a new tunnel
+	old.Nebula().ResendRetries(t.Path(), now) // a long outage ends with a new tunnel
 	switch {
 	case old.Path() == t.Path():
 	case drainOf(old.Peer).tunnel == nil:
@@ -139,7 +139,7 @@ func (n *Paths) skip(t *hostmap.Tunnel, to plane.Path, now mono.Time) {
 
 // failOver is FailOver for a primary. The tunnels that it has replaced may have data on the old path too.
 func (n *Paths) failOver(t *hostmap.Tunnel, to plane.Path, delivers bool, since, now mono.Time) {
-	t.Fence(n.fences.byPeer[t.Peer.Addr] != nil, now)
+	t.Nebula().Fence(n.fences.byPeer[t.Peer.Addr] != nil, now)
 	for _, spare := range t.Peer.Tunnels() {
 		if spare != t && pathStateOf(spare).wasPrimary && spare.Path() != to && (to.Relay == nil || !n.mesh.HasEntries(spare)) {
 			n.bringAlong(spare, to, now)

@@ -71,22 +71,22 @@ func (n *Paths) Succeeds(t, old *hostmap.Tunnel, now mono.Time) {
 		return
 	}
 	if n.Monitors(old) {
-		old.Fence(false, now)
+		old.Nebula().Fence(false, now)
 		n.remember(old, now)
 		if pathStateOf(old).fenceLabel = drainOf(old.Peer).nextLabel(); old.Stage() == hostmap.Live && old.Path() != t.Path() {
 			n.Drain(old, now)
 		}
 	}
 	n.forget(t.Peer.Addr, func(f former) bool { return f.tunnel == t }, now)
-	t.Fence(len(n.overtaken(t)) > 0, now)
+	t.Nebula().Fence(len(n.overtaken(t)) > 0, now)
 }
 
 // remember takes a primary that is ceasing to be one.
 func (n *Paths) remember(t *hostmap.Tunnel, now mono.Time) {
-	if !t.MayStraggle(now) {
+	if !t.Nebula().MayStraggle(now) {
 		return
 	}
-	t.SetUnproved(true)
+	t.Nebula().SetUnproved(true)
 	n.sweepFences(now)
 	fc := n.fences.byPeer[t.Peer.Addr]
 	if fc == nil {
@@ -131,7 +131,7 @@ func (n *Paths) rememberEnded(t *hostmap.Tunnel, now mono.Time) {
 	}
 	if i := slices.IndexFunc(fc.formers, func(f former) bool { return f.tunnel == t }); i >= 0 {
 		f := &fc.formers[i]
-		f.tunnel, f.close, f.saved = nil, finalClose(t, now), t.SealClose()
+		f.tunnel, f.close, f.saved = nil, finalClose(t, now), t.Nebula().SealClose()
 		hostmap.StateOf[closeState](t).fenced = true
 	}
 }
@@ -156,7 +156,7 @@ func (n *Paths) forget(peer netip.Addr, settled func(former) bool, now mono.Time
 	}
 	if t := n.Table.Primary(peer); t != nil && len(n.overtaken(t)) == 0 {
 		fc.timer.Stop()
-		t.Fence(false, now)
+		t.Nebula().Fence(false, now)
 	}
 }
 
@@ -192,7 +192,7 @@ func (n *Paths) fenceRound(fc *fence, now mono.Time) {
 		return
 	}
 	overtaken := n.overtaken(t)
-	t.Fence(len(overtaken) > 0, now)
+	t.Nebula().Fence(len(overtaken) > 0, now)
 	if len(overtaken) == 0 || fc.answered == fenceAnswers || fc.rounds == fenceRounds {
 		n.forget(fc.peer, func(f former) bool { return slices.Contains(overtaken, f) }, now)
 		return

@@ -86,9 +86,9 @@ func (n *Paths) Start(t *hostmap.Tunnel, now mono.Time) {
 		s.monitor.Waited(t.Retried, now)
 	}
 	s.wasPrimary, s.skipped = true, false
-	t.ExpectProbes(s.prefix)
+	t.Nebula().ExpectProbes(s.prefix)
 	s.step = n.Timers.New(func(now mono.Time) { n.step(t, now) })
-	t.SetDrain(t.RTT)
+	t.Nebula().SetDrain(t.RTT)
 	n.raiseFence(t, now)
 	n.step(t, now)
 }
@@ -119,8 +119,8 @@ func (n *Paths) release(t *hostmap.Tunnel) {
 		s.spare.Moved()
 	}
 	s.step.Stop()
-	t.SetIntake(0)
-	t.UnexpectProbes(s.prefix)
+	t.Nebula().SetIntake(0)
+	t.Nebula().UnexpectProbes(s.prefix)
 	delete(n.byPrefix, s.prefix)
 	delete(n.silent, t)
 	t.RTT = t.RoundTrip()
@@ -151,12 +151,12 @@ func (n *Paths) step(t *hostmap.Tunnel, now mono.Time) {
 	}
 	n.obeyRoutes(t, now)
 	view := compat.View{
-		Counters: t.Counters(), MTU: n.Self.Config.Tun.MTU, Ports: len(n.Self.Ports), Pairs: func(costly bool) []plane.Path { return n.mesh.Pairs(t, costly) }, Cheaper: n.Self.Cheaper,
+		Counters: t.Nebula().Counters(), MTU: n.Self.Config.Tun.MTU, Ports: len(n.Self.Ports), Pairs: func(costly bool) []plane.Path { return n.mesh.Pairs(t, costly) }, Cheaper: n.Self.Cheaper,
 		AcceptsRecvErrors: n.Self.Config.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: n.Budget, Cost: n.Self.Links.Cost, Hops: n.Self.Links.Hops,
 		ManySilent: len(n.silent) > hostmap.Few, Crowded: len(n.silent) > hostmap.Few && now.Sub(n.failed) > revalidationRest, DeadPaths: n.failed != 0 && now.Sub(n.failed) < widenAfterFailure,
 	}
 	plan := s.monitor.Step(view, now)
-	t.SetUnproved(view.DataSpoke > s.monitor.Proven())
+	t.Nebula().SetUnproved(view.DataSpoke > s.monitor.Proven())
 	if delete(n.silent, t); s.monitor.Silent() {
 		n.silent[t] = true
 	}
@@ -166,7 +166,7 @@ func (n *Paths) step(t *hostmap.Tunnel, now mono.Time) {
 	n.openNAT(t, now)
 	if s.step.Set(plan.Next); plan.Sleep {
 		// A datagram that came before this has raised no event.
-		if t.Sleep(); t.Counters().Datagrams != view.Datagrams {
+		if t.Sleep(); t.Nebula().Counters().Datagrams != view.Datagrams {
 			s.step.Set(now)
 		}
 	}
@@ -184,7 +184,7 @@ func (n *Paths) act(t *hostmap.Tunnel, a compat.Action, now mono.Time) {
 		if t.Path().Addr != a.Route.Addr {
 			n.mesh.Leaving(t, now)
 		}
-		t.SetDrain(a.Wait)
+		t.Nebula().SetDrain(a.Wait)
 		// Not by Move, which would tell the monitor that its plan has been overruled.
 		if a.Kind == compat.Move {
 			n.move(t, a.Route, hostmap.AfterDrain, now)
@@ -202,13 +202,13 @@ func (n *Paths) act(t *hostmap.Tunnel, a compat.Action, now mono.Time) {
 		n.mesh.Verify(t, hostmap.Unreachable, now)
 	case compat.Proved:
 		pathStateOf(t).forced = false
-		t.SetDrain(a.Wait)
-		t.RepeatTail(pathStateOf(t).monitor.Proven().Add(-compat.AckDelay), now)
+		t.Nebula().SetDrain(a.Wait)
+		t.Nebula().RepeatTail(pathStateOf(t).monitor.Proven().Add(-compat.AckDelay), now)
 		n.leadSpares(t, now)
 	case compat.Pace:
-		t.SetRate(a.Rate)
+		t.Nebula().SetRate(a.Rate)
 	case compat.Intake:
-		t.SetIntake(a.Rate)
+		t.Nebula().SetIntake(a.Rate)
 	}
 }
 

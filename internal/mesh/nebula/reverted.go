@@ -39,6 +39,6 @@ func (n *Paths) testReturn(t *hostmap.Tunnel, now mono.Time) {
 func returnReplied(t *hostmap.Tunnel, label wire.Label, counter uint64) {
 	if s := pathStateOf(t); label != 0 && label == s.returnLabel {
 		s.returnLabel = 0
-		t.ProveReturn(counter)
+		t.Nebula().ProveReturn(counter)
 	}
 }

@@ -126,7 +126,7 @@ func (r *Manager) add(relayTunnel *hostmap.Tunnel, target netip.Addr, role Role,
 	if h.byTarget == nil {
 		h.byTarget = map[netip.Addr]*Entry{}
 		if relayTunnel.Quirks().AcceptsLowCounters {
-			relayTunnel.LeaveFirstWindow(now)
+			relayTunnel.Nebula().LeaveFirstWindow(now)
 		}
 	}
 	relay, err := r.Plane.AddRelay(relayTunnel.Tunnel, target, index)
