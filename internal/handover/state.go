@@ -106,6 +106,8 @@ type Stranded struct {
 	Seq   uint32
 	Queue uint8
 	Age   time.Duration
+	// Retry is the segment, with its virtio header, if it has been withheld.
+	Retry []byte
 }
 
 // NATSession is one that counts against lanes.nat.sessions. Port is a slot.

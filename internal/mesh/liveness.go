@@ -467,6 +467,7 @@ func (l *liveness) answered(t *hostmap.Tunnel, now mono.Time) {
 	if p.symptom != hostmap.Healthy {
 		p.symptom, p.sought, p.resetReceived = hostmap.Healthy, 0, false
 		t.SetSuspect(false)
+		t.ReviewWithheld(now)
 		t.EndBypass(now)
 		p.requery.Stop()
 		p.retest.Stop()

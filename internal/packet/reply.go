@@ -21,24 +21,17 @@ func AppendReject(dst, b []byte, info *Info) []byte {
 	case info.Proto == TCP:
 		return appendReset(dst, l4, info)
 	default:
-		const prohibited, prohibitedV6 = 13, 1
-		return appendUnreachable(dst, b, info, prohibited, prohibitedV6)
+		return appendProhibited(dst, b, info)
 	}
 }
 
-// AppendUnreachable appends the ICMP error that tells the sender of the TCP segment b that there is no way to its host for now.
-// Its arguments are as for AppendReject.
-func AppendUnreachable(dst, b []byte, info *Info) []byte {
-	const host, noRouteV6 = 1, 0
-	return appendUnreachable(dst, b, info, host, noRouteV6)
-}
-
-func appendUnreachable(dst, b []byte, info *Info, code, codeV6 byte) []byte {
+func appendProhibited(dst, b []byte, info *Info) []byte {
 	const unreachable, unreachableV6 = 3, 1
+	const prohibited, prohibitedV6 = 13, 1
 	if info.V6 {
-		return appendICMP(dst, info, [ICMPHeaderLen]byte{unreachableV6, codeV6}, b[:min(len(b), maxQuoteV6)])
+		return appendICMP(dst, info, [ICMPHeaderLen]byte{unreachableV6, prohibitedV6}, b[:min(len(b), maxQuoteV6)])
 	}
-	return appendICMP(dst, info, [ICMPHeaderLen]byte{unreachable, code}, b[:min(len(b), info.L4+8)])
+	return appendICMP(dst, info, [ICMPHeaderLen]byte{unreachable, prohibited}, b[:min(len(b), info.L4+8)])
 }
 
 // AppendTooBig appends the ICMP error that tells the sender of b to keep to an MTU (RFC 1191, RFC 8201). It returns

@@ -164,7 +164,7 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 		return false
 	}
 	if t.suspect.Load() { // it will come back past its gate
-		o.undoBackOff(q, it, now)
+		o.noteStranded(q, it, now)
 	}
 	batch := capped{backlog: f.backlog, peer: t.addrs[0], queue: q, stale: mono.Never}
 	if it.Info.FirstFragment || it.Info.LaterFragment {

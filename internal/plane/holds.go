@@ -32,7 +32,7 @@ type holdTimers struct {
 	out        *Outbound
 	unread     order.Unread
 	unfinished turn.Waitlist[*Ingress]
-	updates    turn.Waitlist[*Ingress]
+	withheld   turn.Waitlist[*Ingress]
 	caps       shape.Waiting[capped]
 	waiting    turn.Waitlist[*receiver]
 	aside      atomic.Int64 // see maxAside
@@ -135,7 +135,7 @@ func (p *Plane) expireQueues(now mono.Time) mono.Time {
 		return min(r.sequence.Deadline(), again)
 	})
 	p.notices.Flush(&t.in.queries.batch, func(to *Tunnel, bodies [][]byte) { t.in.sendReplies(to, bodies, now) })
-	return min(next, t.out.releaseUnfinished(now), t.out.releaseUpdates(false, now), t.out.releaseCapped(now), p.pacers.Expire(t.in.paced(), now))
+	return min(next, t.out.releaseUnfinished(now), t.out.releaseWithheld(false, now), t.out.releaseCapped(now), p.pacers.Expire(t.in.paced(), now))
 }
 
 func (t *holdTimers) held() int {

@@ -39,6 +39,7 @@ type Ingress struct {
 	unfinished unfinished
 	stranded   stranded
 	shut       shutWindows
+	withheld   withheld
 	adopting   int // see adoptReads
 	supers     superPackets
 	overflows  *bound.Counts
@@ -130,7 +131,7 @@ func (q *Ingress) sweep(now mono.Time) {
 	defer q.mu.Unlock()
 	q.last = nil
 	q.stranded.sweep(now)
-	q.shut.sweep(now)
+	q.shut.sweep(&q.withheld, now)
 	maps.DeleteFunc(q.flows, func(_ packet.Flow, f *flow) bool {
 		return !f.waits() && (now.Sub(f.seen) > ingressFlowIdle || f.tunnel == nil || f.tunnel.removed.Load())
 	})

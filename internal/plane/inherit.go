@@ -41,7 +41,7 @@ type Saver struct {
 // Flush sends or delivers whatever is waiting for a timer, but not for a marker. No other thread may use the Plane again.
 func (p *Plane) Flush(now mono.Time) {
 	defer p.guard.Flush((*device)(p.timers.in))
-	for p.timers.out.releaseUpdates(true, now) != mono.Never {
+	for p.timers.out.releaseWithheld(true, now) != mono.Never {
 		continue
 	}
 	p.emptyCaps(now)
@@ -279,7 +279,11 @@ func (p *Plane) Inherit(saved *handover.State) {
 func (p *Plane) SaveStranded(now mono.Time) (saved []handover.Stranded) {
 	for queue, q := range p.allIngresses() {
 		for flow, last := range q.stranded {
-			saved = append(saved, handover.Stranded{Flow: flow, Seq: last.seq, Queue: uint8(queue), Age: now.Sub(last.sent)})
+			s := handover.Stranded{Flow: flow, Seq: last.seq, Queue: uint8(queue), Age: now.Sub(last.sent)}
+			if w := q.withheld.flows[flow]; w != nil {
+				s.Retry = w.reads[0]
+			}
+			saved = append(saved, s)
 		}
 	}
 	return saved
@@ -288,7 +292,11 @@ func (p *Plane) SaveStranded(now mono.Time) (saved []handover.Stranded) {
 // InheritStranded comes before the device is read.
 func (p *Plane) InheritStranded(saved []handover.Stranded, now mono.Time) {
 	for _, s := range saved {
-		p.Ingress(int(s.Queue)).stranded.put(s.Flow, strandedSegment{s.Seq, now.Add(-s.Age)})
+		q := p.Ingress(int(s.Queue))
+		q.stranded.put(s.Flow, strandedSegment{s.Seq, now.Add(-s.Age)})
+		if s.Retry != nil {
+			p.withholdRetry(q, s.Flow, s.Retry, now)
+		}
 	}
 }
 

@@ -10,34 +10,55 @@ import (
 	"laneway/internal/packet/packettest"
 )
 
-func TestOnlyALateRetryToASuspectPeerDrawsAnError(t *testing.T) {
+func TestOnlyALateRetryToASuspectPeerWaitsForIt(t *testing.T) {
 	data := packettest.Segment{Flags: packet.ACK, Payload: []byte{1}}
+	ack, fin, reset := packettest.Segment{Flags: packet.ACK}, packettest.Segment{Flags: packet.ACK | packet.FIN}, packettest.Segment{Flags: packet.RST}
+	syn, more := packettest.Segment{Flags: packet.SYN, Payload: []byte{1}}, packettest.Segment{Seq: 1, Flags: packet.ACK, Payload: []byte{2}}
+	type segments = []packettest.Segment
+	const late = 1600 * ms
 	for name, c := range map[string]struct {
-		segment packettest.Segment
-		advance uint32
-		gap     time.Duration
-		sound   bool
-		want    int
+		sent          segments
+		gap           time.Duration
+		sound         bool
+		atOnce, later int
 	}{
-		"a late retry":      {segment: data, gap: 1600 * ms, want: 1},
-		"a later one":       {segment: data, gap: 12800 * ms, want: 4},
-		"a FIN":             {segment: packettest.Segment{Flags: packet.ACK | packet.FIN}, gap: 1600 * ms, want: 1},
-		"an early retry":    {segment: data, gap: 800 * ms},
-		"new data":          {segment: data, gap: 1600 * ms, advance: 1},
-		"a peer that hears": {segment: data, gap: 1600 * ms, sound: true},
-		"a keepalive":       {segment: packettest.Segment{Flags: packet.ACK}, gap: 1600 * ms},
-		"a SYN with data":   {segment: packettest.Segment{Flags: packet.SYN, Payload: []byte{1}}, gap: 1600 * ms},
+		"a late retry":            {sent: segments{data, data}, gap: late, atOnce: 1, later: 1},
+		"only the latest":         {sent: segments{data, data, data, data}, gap: late, atOnce: 1, later: 1},
+		"a FIN":                   {sent: segments{fin, fin}, gap: late, atOnce: 1, later: 1},
+		"an acknowledgement too":  {sent: segments{data, data, ack}, gap: late, atOnce: 1, later: 2},
+		"a reset ends the wait":   {sent: segments{data, data, reset}, gap: late, atOnce: 3},
+		"the connection has gone": {sent: segments{data, data}, gap: 3 * time.Minute, atOnce: 1},
+		"an early retry":          {sent: segments{data, data}, gap: 800 * ms, atOnce: 2},
+		"new data":                {sent: segments{data, more}, gap: late, atOnce: 2},
+		"a peer that hears":       {sent: segments{data, data}, gap: late, sound: true, atOnce: 2},
+		"a keepalive":             {sent: segments{ack, ack}, gap: late, atOnce: 2},
+		"a SYN with data":         {sent: segments{syn, syn}, gap: late, atOnce: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, p := newPair(t, false)
 			p.ab.SetSuspect(!c.sound)
-			for range 2 {
-				p.a.read(offloadtest.Super(packettest.TCP(netip.AddrPortFrom(p.a.v4, 1), netip.AddrPortFrom(p.b.v4, openPort), c.segment), 0))
-				c.segment.Seq += c.advance
-				w.pass(c.gap)
+			for i, segment := range c.sent {
+				p.a.read(offloadtest.Super(packettest.TCP(netip.AddrPortFrom(p.a.v4, 1), netip.AddrPortFrom(p.b.v4, openPort), segment), 0))
+				if i == 0 {
+					w.pass(min(c.gap, late))
+				} else {
+					w.pass(c.gap)
+				}
 			}
-			if got := len(p.a.packets()); got != c.want {
-				t.Errorf("the sender was given %d errors, want %d", got, c.want)
+			w.flow()
+			if got := len(p.b.packets()); got != c.atOnce {
+				t.Errorf("%d segments left while the peer was silent, want %d", got, c.atOnce)
+			}
+			if got := len(p.a.packets()); got != 0 {
+				t.Errorf("the sender was given %d packets that nobody sent", got)
+			}
+			newStream(p.b, p.a).send(1)
+			w.flow()
+			p.ab.SetSuspect(false)
+			w.pass(time.Second)
+			w.flow()
+			if got := len(p.b.packets()); got != c.later {
+				t.Errorf("%d segments left once the peer had answered, want %d", got, c.later)
 			}
 		})
 	}

@@ -198,7 +198,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		return
 	}
 	if t.suspect.Load() {
-		o.undoBackOff(q, it, now)
+		o.noteStranded(q, it, now)
 	}
 	if !pinned {
 		if t != f.tunnel && f.awaitsLanes(t, now) {
@@ -255,7 +255,7 @@ func (o *Outbound) route(q *Ingress, f *flow, it *item, key *packet.Flow, raw []
 	t := o.findTunnel(q, f, it, key, raw, now)
 	if t == nil && tcp {
 		f.tails.Waits()
-		o.undoBackOff(q, it, now)
+		o.noteStranded(q, it, now)
 	}
 	return t
 }

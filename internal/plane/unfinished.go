@@ -29,7 +29,7 @@ func (o *Outbound) offer(q *Ingress, b []byte, now mono.Time) {
 	if offset != u.next {
 		o.admitUnfinished(q, now)
 	}
-	if o.holdsUpdate(q, b, now) {
+	if o.withholds(q, b, now) {
 		return
 	}
 	var info packet.Info

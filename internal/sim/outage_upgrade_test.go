@@ -7,8 +7,8 @@ import (
 	"laneway/internal/sim"
 )
 
-// The successor must know TCP's last retry, and that the peer is silent, or the next retry doubles the timeout.
-func TestUpgradeInAnOutageLeavesTCPAShortTimeout(t *testing.T) {
+// The successor must have TCP's last retry, and know that the peer is silent.
+func TestTransferResumesInTimeAfterUpgradesInAnOutage(t *testing.T) {
 	eachPair(t, func(s scene, ours, peer *sim.Host) {
 		s.Net.SetAll(sim.Link{Rate: 10e6, Delay: ms, Queue: 5 * ms})
 		s.startAll()

@@ -148,12 +148,9 @@ func (p *process) Deliver(parts [][]byte) error {
 	for _, part := range parts {
 		p.written = append(p.written, part...)
 	}
-	switch ip := p.written[offload.HeaderLen:]; {
-	case len(ip) >= tcpAt+packet.TCPHeaderLen && ip[protocolAt] == packet.TCP:
+	if ip := p.written[offload.HeaderLen:]; len(ip) >= tcpAt+packet.TCPHeaderLen && ip[protocolAt] == packet.TCP {
 		p.world.deliveredTCP(p.host, p.written)
-	case isHostUnreachable(ip):
-		p.world.deliveredUnreachable(p.host, ip[quoteAt:])
-	default:
+	} else {
 		p.world.delivered(p.host, ip)
 	}
 	return nil

@@ -16,8 +16,6 @@ const (
 	protocolAt = 9
 	tcpAt      = 20
 	checksumAt = 16
-	// An ICMP error quotes a segment as far as its sequence number.
-	quoteAt, quoteLen = tcpAt + packet.ICMPHeaderLen, tcpAt + 8
 	// Each option follows two bytes of padding: a kind and a length.
 	timestampOption = 0x0101080a
 	sackOption      = 0x01010500
@@ -139,20 +137,4 @@ func (w *World) deliveredTCP(to *Host, write []byte) {
 		return
 	}
 	s.receive(&in, 0)
-}
-
-func isHostUnreachable(ip []byte) bool {
-	const typeAndCode = 0x0301
-	return len(ip) == quoteAt+quoteLen && ip[protocolAt] == packet.ICMP && be.Uint16(ip[tcpAt:]) == typeAndCode
-}
-
-// deliveredUnreachable checks what such an error quotes, and tells its sender.
-func (w *World) deliveredUnreachable(to *Host, quote []byte) {
-	s := w.socketAt(quote)
-	if s == nil || quote[protocolAt] != packet.TCP || s.peer.host != to {
-		w.fault("%s was given an error for a segment that it never sent: %x", to.Name, quote)
-	} else if t := s.transfer; s.peer == &t.client {
-		t.Sender.Unreachable(readSeq(quote[tcpAt+4:], t.client.seq))
-		t.client.wakeBy(w.now)
-	}
 }

@@ -15,7 +15,7 @@ With the two later ones it now waited at most 0.8 s, in the 6 runs that ended wi
 | Nebula | 6 s after a cut of 7 s | We never saw its retry. Its kernel has had all our acknowledgements, so only a made-up or doubled packet could wake it |
 | A host whose own daemon was down | By reading, the same | Nobody saw its retries, or answered them |
 
-Any other Laneway sender is [fixed](#fixed-the-timeout-no-longer-grows). If [its window was shut](shut-window-waits-out-an-outage.md), that takes a Laneway at the reader's end, and an outage of both directions.
+Any other Laneway sender is [fixed](#the-latest-retry-is-withheld), unless that one retry is lost too. If [its window was shut](shut-window-waits-out-an-outage.md), that takes a Laneway at the reader's end, and an outage of both directions.
 
 A path that dies just after Nebula's pause (K24) is [another bug](pause-passes-for-a-round-trip.md).
 
@@ -54,6 +54,8 @@ It was not kept: it helps only while the tunnel lasts, which is about 10 s, and 
 
 ## Fixed: the timeout no longer grows
 
+This was released, and then [replaced](#the-latest-retry-is-withheld).
+
 A Laneway sender still waited 4.6 s after a cut of 9.5 s, as a retry that is over 2.5 s old [would teach TCP that round trip](../full-queues.md#left). Nebula 1.6.1 also refused the retry of a replaced tunnel.
 
 **The wrong guess** in every attempt above was that an old retry has to be kept. One that has been sealed may have arrived, so it cannot go again on a new tunnel, and any that waits teaches a long round trip.
@@ -80,3 +82,27 @@ The check now also comes as a packet joins. `TestTransferUnderARateCapResumesInT
 **Fix.** Both are handed over, and the successor goes on testing such a tunnel.
 
 **Test.** `TestUpgradeInAnOutageLeavesTCPAShortTimeout`. Without the fix, the simulation shows the wait only toward a Nebula.
+
+## The latest retry is withheld
+
+**Problem.** The made-up ICMP was a wrong answer. In an outage of 5 s, a socket with `IP_RECVERR`, and one whose program read `SO_ERROR`, both failed with `EHOSTUNREACH`. Under Nebula they survive.
+In `tcp_v4_err`, the two codes that undo a doubling both set the socket's soft error, and only an acknowledgement clears that. So no form of the message is safe.
+
+| Option | Verdict |
+|---|---|
+| Delete the ICMP, with nothing in its place | The waits of 4.6 s and more come back |
+| Send it only as the outage ends, or spare sockets that `sock_diag` shows to have `IP_RECVERR` | Not built. Nothing tells which programs read `SO_ERROR` |
+| `net.ipv4.tcp_rto_max_ms` | Not built. It needs Linux 6.15, changes every connection of the host, and shortens their lives |
+| Refuse retries in the device, by an eBPF filter. By reading, TCP takes `NET_XMIT_DROP` for local congestion, and tries again each 0.5 s with no back-off and no error | Not built, though it alone would teach TCP nothing. It misses containers, gateways and a device with a shaper, and the daemon would no longer see that the connection lives |
+| Withhold the retry, and advance its timestamp as it leaves | Not built: the tunnel is to be transparent |
+| Withhold the retry, unchanged | **Kept** |
+
+**Fix** (`plane/outage.go`, `plane/withheld.go`). A retry that comes a second or more after the last, to a peer that is out of reach, waits unsealed, as a window update does. A later one takes its place. The peer is tested or called meanwhile,
+and the retry leaves once, on whichever tunnel then works. It is handed over at an upgrade. So the "wrong guess" above was half right: a retry can be kept, if it was never sealed.
+
+**Cost.** Its acknowledgement teaches TCP a round trip as long as the wait, which is at most TCP's own timeout at that moment. A further loss in the next few dozen packets is repaired by their tails, or else costs about what Nebula's wait would have.
+**Gain, beside the error.** It works for any TCP, with RFC 6069 or not. A connection to a dead host backs off again, and ends with `ETIMEDOUT`.
+
+**What failed first.** The waiting retry was looked at every 100 ms. After a cut of 10 s it left 57 ms behind the peer's answer to a test, the peer's own patience ran out in between, and TCP waited 7 s. An answer now has it looked at at once. That race is still one round trip wide.
+
+**Tests.** The simulation's tests of outages are unchanged, and its TCP has lost RFC 6069. `TestWatchfulSocketsResumeInTimeAfterAnOutage` replaces `TestOutageLeavesTCPAShortTimeout`, and `TestOnlyALateRetryToASuspectPeerWaitsForIt` the test of the errors.

@@ -202,13 +202,6 @@ func (s *Sender) timeout(now mono.Time) {
 	s.armed, s.backoff = now, min(s.backoff+1, maxBackoff)
 }
 
-// Unreachable takes an ICMP error that quotes a segment. For a retry, it undoes one doubling of the timeout (RFC 6069).
-func (s *Sender) Unreachable(seq int64) {
-	if s.backoff > 0 && seq == s.seqOf(s.board.first) {
-		s.backoff--
-	}
-}
-
 // transmit sends what the window allows, and returns when pacing will allow more.
 func (s *Sender) transmit(now mono.Time) mono.Time {
 	// Linux wakes a blocked writer when a third of the buffer is free.
