@@ -25,7 +25,6 @@ func (d *Device) bringUp(opts Options) error {
 			d.refused = append(d.refused, fmt.Errorf("%s on %s: %w", what, d.name, err))
 		}
 	}
-	tune("empty the rings", d.discourageDefaultQdisc())
 	// No peer's certificate covers a link-local address. A device without IPv6 has none anyway.
 	if err := d.netlink.LinkSetIP6AddrGenMode(d.link, addrGenModeNone); !errors.Is(err, unix.EAFNOSUPPORT) {
 		tune("turn off link-local addresses", err)
@@ -35,13 +34,13 @@ func (d *Device) bringUp(opts Options) error {
 		return err
 	}
 	tune("set the MTU", d.setMTU(mtu))
-	if err := d.netlink.LinkSetUp(d.link); err != nil {
+	tune("set the ring length", d.setUpWithRings(max(opts.TxQueue, MinTxQueue, minRings/len(d.queues))))
+	if err := d.netlink.LinkSetUp(d.link); err != nil { // it may have come up with its rings
 		return fmt.Errorf("bring the link up: %w", err)
 	}
 	_, err = d.removeDefaultQdisc()
 	tune("remove the default qdisc", err)
 	d.qdiscChecked = err == nil
-	tune("set the ring length", d.netlink.LinkSetTxQLen(d.link, max(opts.TxQueue, MinTxQueue, minRings/len(d.queues))))
 	tune("remove an address that the certificate lacks", d.removeOtherAddresses())
 	for _, network := range d.networks {
 		if err := d.netlink.AddrReplace(d.link, toAddress(network)); errors.Is(err, unix.EACCES) {

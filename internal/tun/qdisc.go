@@ -1,7 +1,7 @@
 package tun
 
 import (
-	"errors"
+	"net"
 
 	"github.com/vishvananda/netlink"
 
@@ -12,9 +12,19 @@ import (
 // That reorders a flow whose DSCP changes, or that has fragments. So the device has none, unless the operator chose one.
 const noQdisc = "noqueue"
 
-// discourageDefaultQdisc is for a link that is about to come up. Linux cannot build pfifo_fast with no length, and takes noqueue
-// as the default instead. Only a default has no handle, and so gives way to a script's 'tc qdisc add'.
-func (d *Device) discourageDefaultQdisc() error { return d.netlink.LinkSetTxQLen(d.link, 0) }
+// setUpWithRings brings the link up, with rings of a length. Linux chooses the default qdisc as a link first comes up. It cannot build
+// pfifo_fast with no length, and takes noqueue instead. Only a default has no handle, and so gives way to a script's 'tc qdisc add'.
+//
+// A shaper copies the length for good, so a link that is up must never be seen without one. The kernel applies one request
+// under one lock, with the flags before the length.
+func (d *Device) setUpWithRings(length int) error {
+	if d.link.Attrs().Flags&net.FlagUp == 0 {
+		_ = d.netlink.LinkSetTxQLen(d.link, 0) // or removeDefaultQdisc will find one
+	}
+	up := netlink.NewLinkAttrs()
+	up.Index, up.Name, up.Flags, up.TxQLen = d.Index(), d.name, net.FlagUp, length
+	return d.netlink.LinkModify(&netlink.Device{LinkAttrs: up})
+}
 
 // removeDefaultQdisc reports whether there was one. The kernel drops what is sent while it changes the qdisc.
 func (d *Device) removeDefaultQdisc() (found bool, err error) {
@@ -22,36 +32,8 @@ func (d *Device) removeDefaultQdisc() (found bool, err error) {
 	if !isDefault(root) {
 		return false, err
 	}
-	return true, d.netlink.QdiscReplace(d.noQueue())
-}
-
-// undoDefaultQdisc is removeDefaultQdisc for a link in use. It leaves that as a start would, so that a script's 'tc qdisc add' works again.
-func (d *Device) undoDefaultQdisc() (found bool, err error) {
-	if root, err := d.rootQdisc(); !isDefault(root) {
-		return false, err
-	}
-	link, err := d.netlink.LinkByIndex(d.Index())
-	if err != nil {
-		return true, err
-	}
-	err = errors.Join(d.discourageDefaultQdisc(), d.renewDefaultQdisc())
-	_, removeErr := d.removeDefaultQdisc()
-	return true, errors.Join(err, removeErr, d.netlink.LinkSetTxQLen(d.link, link.Attrs().TxQLen))
-}
-
-// renewDefaultQdisc has the kernel choose again, which it does only when a qdisc with a handle is deleted.
-// The handle keeps both steps from touching a shaper that an operator adds meanwhile.
-func (d *Device) renewDefaultQdisc() error {
-	passing := d.noQueue()
-	passing.Handle = netlink.MakeHandle(routeProtocol, 0)
-	if err := d.netlink.QdiscAdd(passing); err != nil {
-		return err
-	}
-	return d.netlink.QdiscDel(passing)
-}
-
-func (d *Device) noQueue() *netlink.GenericQdisc {
-	return &netlink.GenericQdisc{QdiscType: noQdisc, QdiscAttrs: netlink.QdiscAttrs{LinkIndex: d.Index(), Parent: netlink.HANDLE_ROOT}}
+	// Unlike a replacement, this leaves a shaper that has been added meanwhile.
+	return true, d.netlink.QdiscAdd(&netlink.GenericQdisc{QdiscType: noQdisc, QdiscAttrs: netlink.QdiscAttrs{LinkIndex: d.Index(), Parent: netlink.HANDLE_ROOT}})
 }
 
 func isDefault(root netlink.Qdisc) bool {

@@ -83,7 +83,7 @@ func (d *Device) repair() (r Repair) {
 	if !d.qdiscChecked {
 		root, err := d.rootQdisc()
 		d.qdiscChecked = err == nil && !isDefault(root)
-	} else if found, err := d.undoDefaultQdisc(); found {
+	} else if found, err := d.removeDefaultQdisc(); found {
 		note("qdisc "+noQdisc, err)
 	}
 	return r

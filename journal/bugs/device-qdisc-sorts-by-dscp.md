@@ -19,3 +19,20 @@ Removing the qdisc from a device that is inherited at an upgrade: the kernel dro
 A device that 0.2.0 made keeps its qdisc until the daemon is restarted.
 
 **Tests.** `TestNoDefaultQdiscSortsTheDevicesPackets` and `TestTheDefaultQdiscThatFollowsAShaperIsRemoved`. `TestAStartScriptCanAddAShaper` passes unchanged. The script now has 0 of 333,200 out of order.
+
+## A shaper copied the length of 0
+
+**Found by** a tester that is a model: `reports-shaper-gets-no-queue`. HTB sizes a class's queue by `txqueuelen` as the class is made. The repair left that at 0 for 7 to 24 ms, so 1 to 6 shapers of 30 that were made about 0.2 s after a deletion passed nothing, for good.
+A start had the same gap between coming up and getting its length, which is just when a hook adds a shaper.
+
+**Fix.** A link that is up is never seen with no length. At a start, one request both brings it up and gives the length: `do_setlink` applies the flags first, and holds its lock throughout. After a deletion, `noqueue` is simply added.
+That is an addition, where it was a replacement, which could also have removed a shaper that came just before it.
+
+**Cost.** That `noqueue` has a handle, so a bare `tc qdisc add ... handle 1:` fails, with an error, once a shaper has been deleted. `replace` works, as the manual says, and so does the usual `del` and then `add`.
+
+| Not chosen | Why |
+|---|---|
+| Send the repair's requests in one write | The kernel gives up its lock between them, to whoever waits |
+| Leave the default that follows a shaper | It reorders |
+
+**Wrong guess:** that link events would show the gap closed. The kernel announces the flags from inside the request, with the old length. `TestALinkThatIsUpAlwaysHasAQueueLength` asks instead, as `tc` would.
