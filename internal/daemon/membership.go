@@ -135,7 +135,7 @@ func loadRenewed(ctx context.Context, opts Options, before memory, failure error
 		return nil, failure
 	}
 	m := l.member
-	renewed, err := m.state.RenewExpired(ctx, m.own, m.material, m.dir, opts.Version)
+	renewed, err := m.state.RenewExpired(ctx, m.own, m.material, agent.Options{Dir: m.dir, Version: opts.Version})
 	if err != nil {
 		return nil, l.file.Locate(err)
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/fleet/agent"
 	"laneway/internal/fleet/ledger"
 	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
@@ -26,7 +27,7 @@ func (r *rig) addExpired(name string) *host {
 func (h *host) renewAtStart() {
 	h.rig.t.Helper()
 	state, _, _ := h.InForce()
-	renewed, err := state.RenewExpired(h.rig.t.Context(), h.own, h.material, statedir.Dir(h.file("state")), "test")
+	renewed, err := state.RenewExpired(h.rig.t.Context(), h.own, h.material, agent.Options{Dir: statedir.Dir(h.file("state")), Version: "test"})
 	check(h.rig.t, err)
 	check(h.rig.t, h.enforce(renewed))
 }

@@ -108,10 +108,11 @@ func RevokeAgain(tx *store.Tx) error {
 func (a Admin) await(ctx context.Context, limit time.Duration, check func(*store.Tx) error) error {
 	for deadline := time.Now().Add(limit); ; {
 		began := time.Now()
-		if err := a.Store.View(ctx, check); !isDelay(err) || time.Now().After(deadline) {
+		if err := a.Store.View(ctx, check); !isDelay(err) || !time.Now().Before(deadline) {
 			return err
 		}
-		time.Sleep(max(pollGap, time.Since(began))) // a large fleet's reads take time
+		// A large fleet's reads take time, and a wait that has been long can bear to be a tenth longer.
+		time.Sleep(max(pollGap, time.Since(began), min(time.Until(deadline), (limit-time.Until(deadline))/10)))
 	}
 }
 

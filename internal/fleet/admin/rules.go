@@ -78,6 +78,9 @@ func putRules(tx *store.Tx, rules *policy.Rules, force bool) error {
 		return err
 	}
 	after, err := tx.Keepers()
+	if err == nil && len(after) == 0 {
+		return errors.New("lighthouses: none of those that stay has a copy of the fleet's records: run 'laneway join' on one and start it first, or pass --force")
+	}
 	if err == nil && after.Confirmed() < before.Confirmed() {
 		err = fmt.Errorf("lighthouses: those that stay lack some of the fleet's records: let %s reach the authority first, or pass --force",
 			strings.Join(after.Lacking(before.Confirmed()), " and "))

@@ -50,6 +50,7 @@ type Options struct {
 	Dir     statedir.Dir
 	Version string
 	Log     *slog.Logger
+	Network protocol.Network
 }
 
 // Status says how well a host follows its fleet. An error is nil while all is well.
@@ -231,6 +232,6 @@ func (s *State) authorities(cfg *config.Config) []config.HostPort {
 }
 
 // dialer returns one that asks for the authorities at each connection.
-func (s *State) dialer(cfg *config.Config, authorities func() []config.HostPort) *protocol.Dialer {
-	return &protocol.Dialer{Key: s.Policy.Key, Mark: cfg.Listen.SoMark, Addresses: authorities}
+func (s *State) dialer(cfg *config.Config, network protocol.Network, authorities func() []config.HostPort) *protocol.Dialer {
+	return &protocol.Dialer{Key: s.Policy.Key, Mark: cfg.Listen.SoMark, Network: network, Addresses: authorities}
 }

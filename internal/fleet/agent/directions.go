@@ -65,7 +65,7 @@ func (a *Agent) seekDirections(ctx context.Context) {
 		if !status.Holds && slices.ContainsFunc(peers, state.Policy.Rules.IsLighthouse) {
 			continue
 		}
-		found := state.ask(ctx, cfg, func(addr netip.Addr) bool { return id.IsOwn(addr) || slices.Contains(peers, addr) })
+		found := state.ask(ctx, cfg, a.Network, func(addr netip.Addr) bool { return id.IsOwn(addr) || slices.Contains(peers, addr) })
 		if len(found.Authorities) > 0 {
 			a.directed.Store(&found.Authorities)
 		}
@@ -86,7 +86,7 @@ func isUnreachable(err error) bool {
 }
 
 // ask returns the directions of the lighthouses, but for some, without the authorities that the host knows of.
-func (s *State) ask(ctx context.Context, cfg *config.Config, except func(netip.Addr) bool) policy.Directions {
+func (s *State) ask(ctx context.Context, cfg *config.Config, network protocol.Network, except func(netip.Addr) bool) policy.Directions {
 	var queries []protocol.Query
 	for _, l := range s.Policy.Rules.Lighthouses {
 		if except(l.Addr) {
@@ -97,7 +97,7 @@ func (s *State) ask(ctx context.Context, cfg *config.Config, except func(netip.A
 		}
 	}
 	var unknown []config.HostPort
-	found := s.dialer(cfg, nil).Ask(ctx, queries)
+	found := s.dialer(cfg, network, nil).Ask(ctx, queries)
 	for _, address := range found.Authorities {
 		if !slices.Contains(unknown, address) && !slices.Contains(s.authorities(cfg), address) {
 			unknown = append(unknown, address)

@@ -94,7 +94,7 @@ func TestAHostAsksEachLighthouseForItsOwnGrantUnderAnyPolicy(t *testing.T) {
 	for _, held := range []*policy.Signed{released, earlier} {
 		var found policy.Directions
 		for try := 0; try < 10 && len(found.Grants) == 0; try++ {
-			found = joinedUnder(t, held).ask(t.Context(), config.Default(), func(netip.Addr) bool { return false })
+			found = joinedUnder(t, held).ask(t.Context(), config.Default(), nil, func(netip.Addr) bool { return false })
 		}
 		if !reflect.DeepEqual(found.Grants, newest.Grants) {
 			t.Errorf("under policy %d a host is told %+v", held.Serial, found)

@@ -14,7 +14,6 @@ import (
 	"laneway/internal/config"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/pki"
-	"laneway/internal/statedir"
 )
 
 // renewalTime bounds a start's wait for an authority that answers, but cannot renew yet.
@@ -23,20 +22,20 @@ const renewalTime = 25 * time.Second
 var errNotRenewed = errors.New("the authority has no newer one: see 'laneway fleet status'")
 
 // RenewExpired asks the authority for a certificate if this host's ended while it was off, since
-// a daemon cannot start without one. Otherwise it returns s.
-func (s *State) RenewExpired(ctx context.Context, cfg *config.Config, m pki.Material, dir statedir.Dir, version string) (*State, error) {
+// a daemon cannot start without one. Otherwise it returns s. Of the options it reads Dir, Version and Network.
+func (s *State) RenewExpired(ctx context.Context, cfg *config.Config, m pki.Material, o Options) (*State, error) {
 	expired := s.expired()
 	if expired == nil {
 		return s, nil
 	}
-	r := &renewal{state: s, version: version, witness: witness{dir: dir, trouble: func(error) {}}}
+	r := &renewal{state: s, version: o.Version, witness: witness{dir: o.Dir, trouble: func(error) {}}}
 	var directed []config.HostPort
-	r.client = protocol.NewClient(s.dialer(cfg, func() []config.HostPort { return append(r.state.authorities(cfg), directed...) }))
+	r.client = protocol.NewClient(s.dialer(cfg, o.Network, func() []config.HostPort { return append(r.state.authorities(cfg), directed...) }))
 	defer r.client.Close()
 	defer r.witness.close()
 	err := r.client.Identify(ctx, m.Curve, m.Key)
 	if isUnreachable(err) {
-		if directed = s.ask(ctx, cfg, s.hasAddr).Authorities; len(directed) > 0 {
+		if directed = s.ask(ctx, cfg, o.Network, s.hasAddr).Authorities; len(directed) > 0 {
 			err = r.client.Identify(ctx, m.Curve, m.Key)
 		}
 	}

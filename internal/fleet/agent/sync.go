@@ -46,7 +46,7 @@ type session struct {
 // followAuthority syncs until ctx ends.
 func (a *Agent) followAuthority(ctx context.Context) {
 	state, cfg, _ := a.Daemon.InForce()
-	s := &session{Agent: a, witness: a.newWitness(), problemsAt: time.Now(), client: protocol.NewClient(state.dialer(cfg, a.authorities))}
+	s := &session{Agent: a, witness: a.newWitness(), problemsAt: time.Now(), client: protocol.NewClient(state.dialer(cfg, a.Network, a.authorities))}
 	defer s.client.Close()
 	defer s.witness.close()
 	// The first request after a start or a failure does not wait, as its answer is news in itself.

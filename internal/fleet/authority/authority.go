@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,7 +53,7 @@ type authority struct {
 	// leaseFrom is where the search for a free address begins, unless it is nil. None above it was free.
 	leaseFrom atomic.Pointer[netip.Addr]
 
-	stepping sync.Mutex
+	stepping turn            // guards the fields below
 	row      store.Authority // as it was last written
 	nudges   int64           // the database's count of them by then
 	// publishFrom is when a policy may be signed in a round that is not over.
@@ -69,7 +68,8 @@ type authority struct {
 func Serve(ctx context.Context, listener net.Listener, o Options) error {
 	a := &authority{
 		Options: o, row: store.Authority{ID: rand.Text(), Addresses: o.Addresses},
-		presence: presence{hosts: map[string]*visitor{}}, witnesses: newWitnesses(), stranded: stranded{stopgaps: map[string]string{}},
+		presence: presence{hosts: map[string]*visitor{}}, witnesses: newWitnesses(), stepping: newTurn(),
+		stranded: stranded{turn: newTurn(), stopgaps: map[string]string{}},
 	}
 	away, err := store.Read(ctx, o.Store, absence)
 	if err != nil {

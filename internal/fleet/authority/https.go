@@ -52,7 +52,7 @@ func (a *authority) serveHTTPS(ctx context.Context, listener net.Listener) error
 	mux.Handle("POST "+protocol.JoinPath, endpoint[protocol.Join, protocol.Update]{a, protocol.MaxRequest, a.screenSource, a.join})
 	mux.Handle("POST "+protocol.SyncPath, endpoint[protocol.Sync, protocol.Update]{a, protocol.MaxRequest, a.screenStranger, a.sync})
 	mux.Handle("POST "+protocol.RestorePath, endpoint[protocol.Restore, protocol.Update]{a, protocol.MaxTransfer, a.screenRestore, a.restore})
-	mux.Handle("POST "+protocol.ListedPath, endpoint[protocol.Lookup, policy.Holders]{a, protocol.MaxRequest, a.screenMember, (&holders{authority: a}).lookUp})
+	mux.Handle("POST "+protocol.ListedPath, endpoint[protocol.Lookup, policy.Holders]{a, protocol.MaxRequest, a.screenMember, (&holders{authority: a, turn: newTurn()}).lookUp})
 	server := &http.Server{
 		Handler: mux, BaseContext: func(net.Listener) context.Context { return ctx }, ErrorLog: slog.NewLogLogger(a.Log.Handler(), slog.LevelDebug),
 		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTime, ReadTimeout: requestTime, WriteTimeout: 2 * requestTime,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"sync"
 
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
@@ -15,7 +14,7 @@ import (
 type holders struct {
 	*authority
 
-	mu   sync.Mutex
+	turn turn
 	head int64             // of the database, when ids was last brought up to date
 	ids  map[string]string // of hosts, by fingerprint
 }
@@ -24,8 +23,8 @@ func (x *holders) lookUp(ctx context.Context, _ caller, l *protocol.Lookup) (*po
 	if len(l.Fingerprints) > protocol.MaxLookup {
 		return nil, protocol.Refuse(http.StatusBadRequest, "a lookup takes %d fingerprints at most", protocol.MaxLookup)
 	}
-	x.mu.Lock()
-	defer x.mu.Unlock()
+	x.turn.Lock()
+	defer x.turn.Unlock()
 	found := policy.Holders{}
 	return &found, x.Store.View(ctx, func(tx *store.Tx) error {
 		if err := x.update(tx); err != nil {

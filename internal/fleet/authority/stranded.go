@@ -3,7 +3,6 @@ package authority
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
@@ -16,7 +15,7 @@ const stopgapLifetime = pki.ClockSlack
 // stranded has the lighthouses that cannot start, by name, with the PEM of the last stopgap that each was given.
 // One that runs 0.2.0 opens its ledger only once it has a valid certificate, and its renewal may wait for that very ledger.
 type stranded struct {
-	mu       sync.Mutex
+	turn     turn
 	stopgaps map[string]string
 }
 
@@ -28,8 +27,8 @@ func (a *authority) isStranded(r *syncRequest, u *protocol.Update, err error) bo
 // stopgap returns a short certificate with no groups for a lighthouse whose ledger is needed, and "" for any other host.
 // No ledger has it yet, so it waits for every lighthouse that could still say that this one has been revoked.
 func (a *authority) stopgap(ctx context.Context, from caller) (certificate string, err error) {
-	a.stranded.mu.Lock()
-	defer a.stranded.mu.Unlock()
+	a.stranded.turn.Lock()
+	defer a.stranded.turn.Unlock()
 	err = a.Store.Update(ctx, func(tx *store.Tx) error {
 		lighthouses, err := tx.Lighthouses()
 		i := slices.IndexFunc(lighthouses, func(h *store.Host) bool { return h.ID == from.id() && h.Membership != nil })

@@ -32,11 +32,22 @@ const (
 // ErrWrongFleet says that a server lacks the pinned key.
 var ErrWrongFleet = errors.New("the server there is not this fleet's authority")
 
+// Network makes connections as net.Dialer.DialContext does. A nil one stands for the kernel's.
+type Network func(ctx context.Context, network, address string) (net.Conn, error)
+
+func (n Network) or(kernel *net.Dialer) Network {
+	if n == nil {
+		return kernel.DialContext
+	}
+	return n
+}
+
 // Dialer connects to one of a fleet's authorities.
 type Dialer struct {
 	Key       policy.Key
 	Addresses func() []config.HostPort
 	Mark      uint32 // listen.so_mark, which keeps the underlay's traffic out of the overlay's routes
+	Network   Network
 
 	resolver *net.Resolver // nil but in tests
 }
@@ -118,7 +129,7 @@ func (d *Dialer) connectTCP(ctx context.Context, address config.HostPort) (conn 
 	dialer := net.Dialer{Timeout: connectTime, Control: d.setOptions, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: silenceTime / 2, Interval: time.Second}}
 	found, err := d.resolver.LookupHost(ctx, address.Host)
 	for _, address.Host = range found {
-		if conn, err = dialer.DialContext(ctx, "tcp", address.String()); err == nil {
+		if conn, err = d.Network.or(&dialer)(ctx, "tcp", address.String()); err == nil {
 			break
 		}
 	}

@@ -43,7 +43,7 @@ func (d *Dialer) Ask(ctx context.Context, queries []Query) policy.Directions {
 // askOne returns nil for want of an answer, whatever the cause.
 func (d *Dialer) askOne(ctx context.Context, at config.HostPort, own []byte) []byte {
 	dialer := net.Dialer{Timeout: dialTime, Resolver: d.resolver, Control: d.setMark}
-	conn, err := dialer.DialContext(ctx, "udp", at.String())
+	conn, err := d.Network.or(&dialer)(ctx, "udp", at.String())
 	if err != nil {
 		return nil
 	}

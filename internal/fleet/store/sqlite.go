@@ -8,8 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"time"
-
-	_ "modernc.org/sqlite" // the driver
 )
 
 // OpenSQLite opens a file whose commits outlast a loss of power, and creates it for its owner alone.
@@ -25,7 +23,7 @@ func OpenSQLite(path string) (*sql.DB, error) {
 		return nil, err
 	}
 	options := url.Values{"_txlock": {"immediate"}, "_pragma": {"busy_timeout(10000)", "journal_mode(WAL)", "synchronous(FULL)", "foreign_keys(ON)"}}
-	return sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: options.Encode()}).String())
+	return sql.OpenDB(sqliteFile((&url.URL{Scheme: "file", Path: path, RawQuery: options.Encode()}).String())), nil
 }
 
 const (
