@@ -58,6 +58,9 @@ func (d *direction) cause() (api.Finding, bool) {
 		return warn("host_link", upgradeLink, "the link of %s is full%s.", d.from.name, d.from.link(true))
 	case d.to.ReceiveLinkFull:
 		return warn("host_link", upgradeLink, "the link of %s is full%s.", d.to.name, d.to.link(false))
+	case full > 1 && d.bottlenecks == 1 && d.pathFailed:
+		return warn("paths_left", "repair the path that has failed, and ask again",
+			"%d lanes queue alike since a path failed. Those that are left may all be full, or some of them slow.", full)
 	case full > 1 && d.bottlenecks == 1:
 		return warn("shared_link", "more lanes or connections will not help: look for a single uplink, WAN circuit or rate limit between the hosts",
 			"%d lanes queue alike, and no free path has been found. It is not known whether that is one shared link, as is usual, or equal paths that are all full.", full)

@@ -26,6 +26,7 @@ type direction struct {
 	bottlenecks int
 	steadyLoss  float64 // of all lanes together, over some seconds
 	mayBeLosing bool    // that loss may go on though no lane shows it
+	pathFailed  bool    // this host has lately left a faulty path to the peer
 
 	// These come from a sample.
 	flows []api.Flow // busiest first
@@ -47,7 +48,7 @@ type laneView struct {
 }
 
 func newDirection(h api.Host, p api.Peer, view func(api.Lane) (rate, loss float64, full, fullUnknown bool)) direction {
-	d := direction{peer: p, punches: h.Punches}
+	d := direction{peer: p, punches: h.Punches, pathFailed: len(leftLately(p, h.Time)) > 0}
 	for _, l := range append([]api.Lane{p.Base}, p.Lanes...) {
 		rate, loss, full, fullUnknown := view(l)
 		packets := rate / 8 * laneLossSpan / float64(max(h.MTU, h.RouteMTU, 1))

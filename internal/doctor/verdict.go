@@ -64,6 +64,9 @@ func Verdict(h api.Host, p api.Peer, sample *api.Sample) []api.Finding {
 			}
 		}
 	}
+	if len(busy) > 0 {
+		found = append(found, faultyPaths(p, h.Time)...)
+	}
 	found = append(found, relaying(p, sample)...)
 	if len(found) == 0 {
 		return []api.Finding{check("idle").ok("No transfer is running. Ask again during one to learn what limits it.")}

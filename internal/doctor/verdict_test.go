@@ -2,11 +2,14 @@ package doctor
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"laneway/internal/api"
 	"laneway/internal/api/apitest"
+	"laneway/internal/lanes"
 )
 
 // transfer is what both ends know of a download, as the server sees it.
@@ -96,6 +99,19 @@ func TestVerdictIsTheSameAtBothEnds(t *testing.T) {
 			if blamed := Trouble(h, p) == "lane_loss"; blamed != (c.want == "path_loss" && c.lane.Loss >= heavyLoss) {
 				t.Errorf("%s, at the server %v: a path is blamed: %v", c.want, server, blamed)
 			}
+		}
+	}
+}
+
+func TestVerdictNamesADeadPathAndBlamesNoSingleUplink(t *testing.T) {
+	for ago, want := range map[time.Duration][]string{time.Minute: {"paths_left", "path_failed"}, time.Hour: {"shared_link"}} {
+		h, p, sample := transfer{connections: 4, rate: 1e9, lane: api.Lane{Full: true, RTTMillis: 10}, bottlenecks: 1}.seenFrom(true)
+		p.Moves = []api.Move{{Time: h.Time.Add(-ago), From: ":61000->192.0.2.1:4242", Reason: lanes.ReasonDead}, {Time: h.Time, Reason: "shared a bottleneck"}}
+		got := Verdict(h, p, sample)
+		if !slices.EqualFunc(got, want, func(f api.Finding, check string) bool { return f.Check == check }) {
+			t.Errorf("%v after a path died: got %+v, want %v", ago, got, want)
+		} else if len(got) > 1 && !strings.Contains(got[1].Message, ":61000->192.0.2.1:4242 died") {
+			t.Errorf("the path is not named: %s", got[1].Message)
 		}
 	}
 }

@@ -17,11 +17,8 @@ const (
 	deafTries = 3
 )
 
-// Bounds on what a driver remembers.
-const (
-	maxUnanswered = 1024
-	maxMoves      = 16
-)
+// maxUnanswered bounds what a driver remembers.
+const maxUnanswered = 1024
 
 // A pair of addresses that is wanted but does not answer is tried on candidates.PairTrials ports, and at last every pairRetry.
 // One that has never answered may be a stranger's, so its trials begin that far apart, and slow to unprovedRetry.

@@ -40,7 +40,7 @@ type env struct {
 	mtu    pathMTU
 	// scheduler is nil while no lanes are wanted.
 	scheduler *schedule.Scheduler
-	moves     []*Move
+	moves     History
 }
 
 // inService reports whether the tunnel is still sent on. Frames in Nebula's form keep to theirs after it has been replaced.

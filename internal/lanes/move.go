@@ -23,13 +23,6 @@ const (
 	reasonLossy   = "the link lost too many packets"
 )
 
-// Move is a lane's change of path.
-type Move struct {
-	At               mono.Time
-	Lane             int
-	From, To, Reason string
-}
-
 // migrate starts a new leg on a path, or with nil leaves the lane's flows to the others. The peer waits up to drain
 // for the markers on the old leg.
 func (en *env) migrate(l *lane, to *path.Path, why string, drain time.Duration, now mono.Time) {
@@ -74,8 +67,8 @@ func (en *env) migrate(l *lane, to *path.Path, why string, drain time.Duration, 
 	if en.fitDevice(); why == "" {
 		return
 	}
-	move := &Move{At: now, Lane: l.number, From: en.describe(from), To: en.describe(to), Reason: why}
-	en.moves = append(en.moves[max(0, len(en.moves)-maxMoves+1):], move)
+	move := Move{At: now, Lane: l.number, From: en.describe(from), To: en.describe(to), Reason: why}
+	en.moves.Add(move)
 	en.host.Log.Debug("lane moved", "peer", en.name, "lane", l.number, "from", move.From, "to", move.To, "reason", why)
 }
 

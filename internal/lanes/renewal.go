@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"slices"
 	"time"
 
 	"laneway/internal/mono"
@@ -12,6 +13,7 @@ import (
 
 // succeed readies a tunnel for the flows of the one that it is to replace.
 func (k *driver) succeed(old *driver, now mono.Time) {
+	k.moves = slices.Concat(old.moves, k.moves)
 	// Another port may be a NAT's new mapping, or just the first that a handshake got through from. Then the old paths still work.
 	to, was := k.paths.Primary.Addr, old.paths.Primary.Addr
 	heard := old.base().Stable(now) && now.Sub(old.tunnel.Activity().Heard) <= path.MaxPTO

@@ -142,9 +142,7 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	if k.summary.fresh(now) {
 		s.PeerCondition, s.RxBottlenecks = k.summary.peer.Condition, int(k.summary.peer.Bottlenecks)
 	}
-	for _, move := range k.moves {
-		s.Moves = append(s.Moves, *move)
-	}
+	s.Moves = k.moves.Moves()
 	s.RTT, s.Pairs = s.Base.RTT, k.pairs.pairStatus(now)
 	for _, l := range k.lanes[1:] {
 		s.Lanes = append(s.Lanes, k.laneStatus(l, now))

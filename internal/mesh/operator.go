@@ -3,7 +3,6 @@ package mesh
 import (
 	"fmt"
 	"net/netip"
-	"slices"
 	"time"
 
 	"laneway/internal/lanes"
@@ -71,7 +70,7 @@ func (m *Mesh) status(t *hostmap.Tunnel, now mono.Time) PeerStatus {
 		LocalIndex: t.LocalIndex(), RemoteIndex: t.RemoteIndex(),
 		Local: path.Local, LocalPort: m.self.Ports[path.Port], Remote: path.Addr, RTT: t.RoundTrip(), Forbidden: m.whyNot(t),
 		Suspect: suspect(t), Duplicate: holdersOf(t.Peer).duplicate(now),
-		Activity: t.Activity(), Moves: slices.Clone(roamingOf(t).moves), FullCap: t.FullCap(now), Loss: m.nebulaPaths.Loss(t, now),
+		Activity: t.Activity(), Moves: roamingOf(t).moves.Moves(), FullCap: t.FullCap(now), Loss: m.nebulaPaths.Loss(t, now),
 	}
 	if why, dropping := t.Dropping(now); dropping {
 		s.Dropping = why.String()

@@ -25,7 +25,6 @@ const (
 	firstProbeGap             = 100 * time.Millisecond
 	lastProbeGap              = 3200 * time.Millisecond
 	firstCallGap, lastCallGap = 40 * time.Second, 10 * time.Minute
-	maxMoves                  = 8
 	// returnGap spaces the tests of an address that the lanes have left.
 	returnGap = 500 * time.Millisecond
 )
@@ -34,7 +33,7 @@ const (
 type roamingState struct {
 	left   netip.AddrPort
 	leftAt mono.Time
-	moves  []lanes.Move
+	moves  lanes.History
 	// abandoned is the last address that this host itself left, on any tunnel to the peer. back is the path whose test is out, since tested.
 	abandoned netip.AddrPort
 	back      plane.Path
@@ -100,7 +99,7 @@ func (r *roaming) leaving(t *hostmap.Tunnel, now mono.Time) {
 func (r *roaming) moved(t *hostmap.Tunnel, from plane.Path, why string, now mono.Time) {
 	c := roamingOf(t)
 	m := lanes.Move{At: now, From: r.name(from), To: r.name(t.Path()), Reason: why}
-	c.moves = append(c.moves[max(0, len(c.moves)-maxMoves+1):], m)
+	c.moves.Add(m)
 	r.Out.Log.Info("Tunnel moved", "peer", t.Cert.Name, "addr", t.Peer.Addr, "from", m.From, "to", m.To, "reason", why)
 	if t.Primary() {
 		r.arm(t, now)
