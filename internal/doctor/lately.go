@@ -10,10 +10,7 @@ import (
 	"laneway/internal/units"
 )
 
-const (
-	latelySpan       = 5 * time.Minute
-	pathFailed check = "path_failed"
-)
+const latelySpan = 5 * time.Minute
 
 // faults words each reason for a move that shows a fault in the network. A mere silence may have been a queue.
 var faults = map[string]string{lanes.ReasonDead: "died", string(path.Narrow): "dropped long packets"}
@@ -30,7 +27,7 @@ func faultyPaths(p api.Peer, now time.Time) []api.Finding {
 		return nil
 	}
 	last := left[len(left)-1]
-	return []api.Finding{pathFailed.is(api.Warning, "if it has not come back, find the link that carries those ports, as with a UDP traceroute from and to them",
+	return []api.Finding{check("path_failed").is(api.Warning, "if it has not come back, find the link that carries those ports, as with a UDP traceroute from and to them",
 		"The path %s %s %s ago, and its traffic now shares the others.", last.From, faults[last.Reason], units.Span(now.Sub(last.Time)))}
 }
 
@@ -42,6 +39,6 @@ func Lately(s *api.Status) []api.Finding {
 	if len(hit) == 0 {
 		return nil
 	}
-	return []api.Finding{pathFailed.is(api.Warning, "see which paths there, with: laneway status "+hit[0].Addrs[0].String(),
+	return []api.Finding{check("path_failed").is(api.Warning, "see which paths there, with: laneway status "+hit[0].Addrs[0].String(),
 		"In the last %s, traffic to %s has left a path that died.", units.Span(latelySpan), some(hit, func(p api.Peer) string { return p.Name }))}
 }
