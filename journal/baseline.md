@@ -22,7 +22,7 @@ Alternating with commit cedfbb3 on an idle and slower VM of the same size, three
 | Requests beside 4 transfers, p99 ms | 4.8, 5.3, 5.2 | 2.7, 1.8, 2.9 |
 | 16 hosts pulling, Gbit/s, each on its own seed | 18.2, 15.1, 16.2 | 14.6, 14.9, 15.4 |
 
-The last row is worse. It varies with the seed's largest file, and [a later table](earlier-figures.md#other-cases) has it on more seeds.
+The last row is worse. It varies with the seed's largest file, and [a later table](checks/earlier-figures.md#other-cases) has it on more seeds.
 
 On 5 seeds of 3 s the baseline ran the main job byte-exact at a median of 18.5 Gbit/s (18.4 to 18.6), which is 8 times one path's 2.3.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Three runs](first-windows-timed.md) of `rpc-full` had a median of 3.5 ms against da8302b's 1.8, and of `calls` a 99th percentile of 8.3 ms against 6.8.
+[Three runs](checks/first-windows-timed.md) of `rpc-full` had a median of 3.5 ms against da8302b's 1.8, and of `calls` a 99th percentile of 8.3 ms against 6.8.
 
 ## `rpc-full`: the difference did not repeat
 

@@ -1,6 +1,6 @@
 # Winning the clean LAN back
 
-**Problem.** With windows, `main` had [88% of capacity against da8302b's 99](main-job-timed.md) in one quiet run, and spent up to 28% more CPU on a byte.
+**Problem.** With windows, `main` had [88% of capacity against da8302b's 99](checks/main-job-timed.md) in one quiet run, and spent up to 28% more CPU on a byte.
 
 **The rate is back. Gbit for each CPU-second rose from 82% of da8302b's to 90%, which misses the 95% asked.** The cause was [the rule](cost-of-streams.md#a-queue-that-is-hardly-there) that told TCP to slow down as soon as any queue stood at the sender. It now allows 3 ms.
 

@@ -1,6 +1,6 @@
 # What stands between the data path and its targets
 
-**Problem.** Five targets for the processor [were missed](first-windows-timed.md#the-processor), as was one striped transfer's. A model took each suspected cost away in turn, to see what it could give.
+**Problem.** Five targets for the processor [were missed](checks/first-windows-timed.md#the-processor), as was one striped transfer's. A model took each suspected cost away in turn, to see what it could give.
 
 *Zen 3* is a 32-vCPU VM that ran nothing else, with builds as for a release. Each cell has three runs of 2.5 to 3 s on fresh seeds, and subjects in one row took turns.
 *Zen 5* is 8 cores of a busy VM, with ipsec-mb 1.3. "Per CPU" is Gbit for each CPU-second. [The variants](../experiments/cpu) are kept.

@@ -7,7 +7,7 @@ A host that came back admitted the revoked one and said "No problems". Nothing r
 Over forty files in `bugs/` are about those scripts, and most have one of three causes: state pushed with no serial, state spread over files that can be lost one by one, and no way to know that a directory is old.
 
 Hosts now pull one signed document with a rising serial. The state is in one database, and the lighthouses can prove that it is old.
-[A later review](fleet-review.md) changed the hold, the catch-up and the wait of a join from what is told here.
+[A later review](checks/fleet-review.md) changed the hold, the catch-up and the wait of a join from what is told here.
 
 ## How policy travels
 

@@ -7,7 +7,7 @@ The hub has two cores, and each peer pings it once a second. Figures are of two 
 
 | Case | Target | Before | Now | Verdict |
 |---|---|---|---|---|
-| 300 busy clients, Gbit for each CPU-second | Twice the rival's | [3.4 to 3.9](first-windows-timed.md), about 1.3 times | Not timed again | [Missed](#busy-clients) |
+| 300 busy clients, Gbit for each CPU-second | Twice the rival's | [3.4 to 3.9](checks/first-windows-timed.md), about 1.3 times | Not timed again | [Missed](#busy-clients) |
 | 1,000 of them | The rival's | | Busy: 0.09, as 1,000 daemons on three cores carried 44 Mbit/s. The rival's did not all start | Not measured fairly |
 | 300 on shaped paths | Above the rival's | Level | Busy: 1.37 against 1.57 | Missed |
 | 300 with their cores starved | Above the rival's | 1.8 against 3.4 | Busy: 2.5 against 3.9 | Missed |

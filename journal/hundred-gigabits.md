@@ -25,7 +25,7 @@ sitting and 62 in another. No Xeon and no real NIC was had. "Per CPU" is Gbit fo
 | `unshaped32` | 59.8 (57.5–63.4); 3.94 | 71.9 (65.5–72.5); 4.41 | 1.20; **1.12** | |
 | The same without windows, in the quieter sitting | 72.3 (71.6–74.0); 4.46 | 91.9 (90.6–92.2); 5.09 | 1.27; 1.14 | |
 
-`relay` owes its rate to [its lanes](relay-lanes.md). `single` had been [suspected of a regression](windows-timed.md). At 48e3a53 it had 23.7 (18.5–25.1) against 20.9 (18.3–23.4) on the Zen 5, over 4 seeds, so none was found.
+`relay` owes its rate to [its lanes](relay-lanes.md). `single` had been [suspected of a regression](checks/windows-timed.md). At 48e3a53 it had 23.7 (18.5–25.1) against 20.9 (18.3–23.4) on the Zen 5, over 4 seeds, so none was found.
 
 ## Measuring on a noisy host
 

@@ -28,7 +28,7 @@ So it is level with Nebula on one machine, and **gained nothing on the other**, 
 
 ## Timed again, on more seeds
 
-[The 1.06](first-windows-timed.md) came from three seeds, whose ranges overlapped. These trials took 1 s each, in turn.
+[The 1.06](checks/first-windows-timed.md) came from three seeds, whose ranges overlapped. These trials took 1 s each, in turn.
 
 | Median µs | A quiet 32-vCPU EPYC, 15 seeds | 4 cores of a busy Zen 5, 12 seeds |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Lanes and NAT sessions that a stall opened
 
 On a busy machine, a download over one path took 53 of a NAT's sessions, and a paced load of 70 Mbit/s grew a pair from 8 lanes to 24.
-Both stay once they are opened, and both were opened on one look. This follows [the earlier mends](intermittent-failures.md).
+Both stay once they are opened, and both were opened on one look. This follows [the earlier mends](checks/intermittent-failures.md).
 
 The failures were made frequent with 5 to 12 copies of a test on 4 cores. Either hogs of high priority held each core for 20 to 250 ms at a time,
 or the daemons and the test were stopped for 50 to 250 ms, or both.

@@ -8,7 +8,7 @@ Tails now also go again [through full queues](full-queues.md).
 
 ## The problem
 
-The [closing check](closing-check.md) found eight TCP stalls of 3.5 to 4.6 s in 30 minutes, while UDP beside them was back in 0.4 s.
+The [closing check](checks/closing-check.md) found eight TCP stalls of 3.5 to 4.6 s in 30 minutes, while UDP beside them was back in 0.4 s.
 Six followed a pause or a kill. Two, on one new download to a stock host, had no explanation. The record held neither packets nor timers, so
 we captured the inner TCP at all six hosts during further runs of `lanelab chaos --path-mbit 50 --real-clients`.
 
@@ -183,7 +183,7 @@ seeds passed, with none excused. Old beside new, on 14 vCPUs and 4 seeds of 3 s,
 ## What is left
 
 Since these runs, a pause of our own no longer slows the next failover, and a close is repeated to a stock peer that still sends on the tunnel.
-Neither has a reproduction of its own. [The closing check](closing-check.md) has the later runs, and [stock stalls](stock-stalls.md) the later fixes.
+Neither has a reproduction of its own. [The closing check](checks/closing-check.md) has the later runs, and [stock stalls](stock-stalls.md) the later fixes.
 
 **Both runs of 30 minutes failed**, in three incidents. In each, the lost packets were stock's.
 

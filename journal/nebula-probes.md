@@ -77,7 +77,7 @@ counters and a test lay between them, that one never arrived.
 
 ## Limits
 
-[A later entry](nebula-in-chaos.md) narrows the excuse of a full queue, and covers TCP toward Nebula.
+[A later entry](checks/nebula-in-chaos.md) narrows the excuse of a full queue, and covers TCP toward Nebula.
 
 - **TCP still stalls for over 3 s after 2 to 3% of dead paths, and 4% of lossy ones.** The tunnel has moved within 0.4 and 1 s, but the transfers refill the new path's queue at once, and it takes a lone retry three times running.
   With no jitter the simulation has such stalls between two Nebulas with no fault, in 7 periods of 72. Nothing transparent is known that helps a Nebula sender. The dead path may be a little worse than before. On 50 seeds it stalled after 48 faults of 1,800, against 31.

@@ -6,7 +6,7 @@ This follows [labelled probes](nebula-probes.md) and [crowds](crowds.md). The co
 
 `path.Manager` served only Laneway peers. `compat` had the same verdicts, but its own rounds, trial, choice of a spare and walk of the pool, so a fix to one search did not reach the other.
 
-Clients also still loaded a slow server. In [the third drill](closing-check-3.md) one Nebula server was sent 82,000 datagrams in a crowd, where an all-Nebula fleet sent 11,000 at most.
+Clients also still loaded a slow server. In [the third drill](checks/closing-check-3.md) one Nebula server was sent 82,000 datagrams in a crowd, where an all-Nebula fleet sent 11,000 at most.
 
 ## The design
 

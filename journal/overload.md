@@ -56,10 +56,10 @@ The price is 300 ms more for a path that died while its pair was idle, or while 
 | A frugal host never searches wide | Built and dropped. Beside ten dead peers, seven dead paths stalled a flow for over 3 s in 17 seeds of 20. It now searches wide unless answers have come late: 0 of 300 |
 | A narrow first repair that is not urgent | Built and dropped. The peer no longer watched its own side, and a SYN missed a flapping path in 30 seeds of 100 |
 
-[A review](review-overload-and-chase.md) then found that frugality did not end when it should. Dials now go on through the pool from one to the next, and are narrowed only
+[A review](checks/review-overload-and-chase.md) then found that frugality did not end when it should. Dials now go on through the pool from one to the next, and are narrowed only
 when over 16 are under way or answers have lately come late. A prompt answer halves a lagging round trip. Every row of its table is now no worse than before the ration.
 
-The [closing check](closing-check.md#the-miss) found one more. A stock watch learnt its round trip from answers that came after a search, so the end of a partition
+The [closing check](checks/closing-check.md#the-miss) found one more. A stock watch learnt its round trip from answers that came after a search, so the end of a partition
 looked like a queue, and the next failover took 680 ms in simulation, not 280. It no longer does: 300 ms, and no change in three seeds of the fleet's start.
 In the last three variants of the 300-host simulation, 0, 0 and 5 of 670 pulls stalled for over 3 s, during a blackhole with the busiest server near its limit.
 
@@ -76,7 +76,7 @@ All had the same plan and faults, on fresh machines. Those had 2 cores unless st
 | 3 | 409 | 68.6 s | The busiest server's machine had no idle time, and its daemon made about 20 tunnels a second for 35 s after the restart |
 | 4, with the budget and the fix below | 38 | 5.2 s | None in a blackhole. All began in the 3 s after the site's restart, or in the second before the closing pings |
 | 5, on 4 cores | 0 | | The machines and the code both changed, so it does not show which helped |
-| 6, on 4 cores, after [the review's](review-overload-and-chase.md) fixes | 0 | | |
+| 6, on 4 cores, after [the review's](checks/review-overload-and-chase.md) fixes | 0 | | |
 | 7, the same code on 2 cores | 26 | 7.0 s | None in a blackhole. 15 were from one Nebula server, whose machine was saturated in steady load too. So the cores made the difference |
 
 Run 3 was a real starvation. A turn of the control goroutine served every waiting live event and every due timer, and then one handshake

@@ -1,6 +1,6 @@
 # Telling the receiver that a queue stands
 
-**Problem.** With windows, `main` carried [0.89 times](first-windows-timed.md) da8302b's Gbit for each CPU-second. [Earlier profiles](clean-lan.md) found no one large cost.
+**Problem.** With windows, `main` carried [0.89 times](checks/first-windows-timed.md) da8302b's Gbit for each CPU-second. [Earlier profiles](clean-lan.md) found no one large cost.
 
 **The cause: windows had switched coalescing off.** A receiver reads a socket only at each tick of 0.8 ms if [its arrivals are even](two-cores.md#knowing-that-a-queue-stands), as behind a standing queue.
 A window moves most of that queue to the sender, whose pace leaves gaps. Each extra read costs a write, a wake-up of the application, and an acknowledgement through both daemons.

@@ -1,6 +1,6 @@
 # Where a relay's capacity goes
 
-Eight relayed transfers filled [85 to 86%](first-windows-timed.md) of eight paths of 100 Mbit/s, where direct ones fill 102%. The target is 90.
+Eight relayed transfers filled [85 to 86%](checks/first-windows-timed.md) of eight paths of 100 Mbit/s, where direct ones fill 102%. The target is 90.
 
 ## The account
 

@@ -1,7 +1,7 @@
 # Repair in the tunnel: transfers as streams
 
 Laneway found paths well, and left each to the inner TCP. Eight CUBIC transfers got 16% of eight paths at 40 ms and 0.1% loss. A prototype with a window for each lane, and repair
-in the tunnel, got 93 to 96%. This entry is about what carries the window. The controller (`window-controller.md`) and [an independent check](windows-check.md) have their own.
+in the tunnel, got 93 to 96%. This entry is about what carries the window. The controller (`window-controller.md`) and [an independent check](checks/windows-check.md) have their own.
 
 **It is on by default**, since [its cost](cost-of-streams.md) and [a slow failover](slower-failover.md) were dealt with. Those entries replace the rules for when a stream begins and ends that are given here. Unless said otherwise, figures come from 4 to 12 cores of a machine with a load of 50 to 300.
 Two runs of one binary differed by 13% there.
@@ -80,7 +80,7 @@ The first rule, *plain first*, began them if every path's round trip was 3 ms or
 | `busy/300/open` | 3.17, 3.37 | 2.69, 3.02 |
 | `busy/100/shaped` | 1.03, 1.08 | 0.92, 0.96 |
 
-Its price was a slow start on a short lossy path, since TCP had met losses before its stream began: `main-loss` [fell to 38 to 58%](windows-timed.md). It is in `experiments/repair`.
+Its price was a slow start on a short lossy path, since TCP had met losses before its stream began: `main-loss` [fell to 38 to 58%](checks/windows-timed.md). It is in `experiments/repair`.
 The second rule, *streams first*, begins with streams, and ends them after 0.4 s unless it has found such losses.
 
 | Four seeds of 4 s, in turn | Plain first | Streams first |

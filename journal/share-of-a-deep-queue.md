@@ -2,7 +2,7 @@
 
 ## The problem
 
-In `share/100ms/1v1` our transfer got [64% of an equal share](first-windows-timed.md), and da8302b's 98. Twelve more runs, of 16 s, had a median of 47.
+In `share/100ms/1v1` our transfer got [64% of an equal share](checks/first-windows-timed.md), and da8302b's 98. Twelve more runs, of 16 s, had a median of 47.
 The model of one link gave 98, since it has no queue at the sender.
 
 ## The cause

@@ -1,6 +1,6 @@
 # Many pairs on one fabric
 
-This extends [finding which lanes share a queue](shared-bottlenecks.md). Its figures are in [earlier figures](earlier-figures.md#shared-fabrics).
+This extends [finding which lanes share a queue](shared-bottlenecks.md). Its figures are in [earlier figures](checks/earlier-figures.md#shared-fabrics).
 Figures here are from the simulation unless stated: means of the share of the ideal, as CUBIC / BBR. A mean of 48 seeds is good to about 0.3 on `trunk`, and 0.8 on `farm` and `trunk40`.
 
 ## The problem

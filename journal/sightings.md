@@ -6,22 +6,22 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 - In the simulation, waves of dead paths [stalled busy hosts for 3.9 s](bugs/waves-on-busy-hosts.md), once in 1,700 seeds. It has not shown in 2,400 since.
 - After a Nebula relay restarted, [one pair of twelve lost 3.3 s](bugs/restarted-nebula-relay-stays-shut.md).
 - On one kind of full shaper, [UDP to a Nebula loses 16 to 28%](bugs/full-path-to-nebula-stalls-tcp.md), where a Nebula sender's loses 8%.
-- With 60 daemons on a machine that is out of CPU, [ours took up to 27 s to start, and transfers stalled for over 30 s](drill-of-900.md#the-fourth-question). That was with the default qdisc, and has not been run since.
-- On a path that lost 0.5%, transfers to a Nebula with offloads [stayed at 650 Mbit/s](closing-check-6.md#the-outside-scripts).
-- A host that was paused for 1 s [dropped one of a Nebula's datagrams](closing-check-6.md#the-outside-scripts) as late.
-- Through a Nebula relay, TCP between two NATs [stalled for 5.9 s](closing-check-6.md#the-outside-recorder) beside flapping paths.
+- With 60 daemons on a machine that is out of CPU, [ours took up to 27 s to start, and transfers stalled for over 30 s](checks/drill-of-900.md#the-fourth-question). That was with the default qdisc, and has not been run since.
+- On a path that lost 0.5%, transfers to a Nebula with offloads [stayed at 650 Mbit/s](checks/closing-check-6.md#the-outside-scripts).
+- A host that was paused for 1 s [dropped one of a Nebula's datagrams](checks/closing-check-6.md#the-outside-scripts) as late.
+- Through a Nebula relay, TCP between two NATs [stalled for 5.9 s](checks/closing-check-6.md#the-outside-recorder) beside flapping paths.
 - Without `CAP_BPF`, [four UDP datagrams came out of order](repair.md).
 - On nearly full cores, one `lanelab chaos` seed [stalled for over 3 s, and reordered packets to a Nebula](relay-lanes.md#what-is-left).
-- Behind a nearly full relay of da8302b, TCP [stalled for 9 s](lanes-check.md). One possible cause is fixed. Upgrade relays first.
-- Where UDP overloaded every path, relayed TCP to a da8302b [stalled for 67 s](closing-check-5.md#before-the-last-commits), and for 33 s among da8302bs alone.
-- With too few cores, a silent link [stalled striped Laneway hosts for 3.9 s](closing-check-5.md#lanelab-chaos), and two tunnels to a Nebula overlapped for 2.2 s.
-- Relayed traffic behind a random-port NAT [stalled for 10 s](windows-check.md) with seven paths of eight dead.
+- Behind a nearly full relay of da8302b, TCP [stalled for 9 s](checks/lanes-check.md). One possible cause is fixed. Upgrade relays first.
+- Where UDP overloaded every path, relayed TCP to a da8302b [stalled for 67 s](checks/closing-check-5.md#before-the-last-commits), and for 33 s among da8302bs alone.
+- With too few cores, a silent link [stalled striped Laneway hosts for 3.9 s](checks/closing-check-5.md#lanelab-chaos), and two tunnels to a Nebula overlapped for 2.2 s.
+- Relayed traffic behind a random-port NAT [stalled for 10 s](checks/windows-check.md) with seven paths of eight dead.
 - A daemon of commit da8302b [vanished after an upgrade](bugs/refused-thread-ends-the-daemon.md).
 - Daemons that stopped together on one machine [waited over 10 s for its kernel](bugs/daemon-does-not-stop.md).
 - `TestOrderOfWholeAndFragmentedDatagrams` saw reordering once. It has passed in every full run since.
-- Three runs of eight of `audit-chaos`'s seed 77015 [lost up to 50 datagrams at a time from a relayed 1.9.5](chaos-on-fresh-seeds.md#those-seeds-again-with-every-drop-logged).
+- Three runs of eight of `audit-chaos`'s seed 77015 [lost up to 50 datagrams at a time from a relayed 1.9.5](checks/chaos-on-fresh-seeds.md#those-seeds-again-with-every-drop-logged).
 - We and a relayed 1.9.5 renewed together 30 times. Once, 11 datagrams to it were lost, and no Laneway on their way counted a drop.
-- With a 1.6.1 as one of two relays, [39 datagrams between Laneways were lost](chaos-on-fresh-seeds.md) after a renewal.
+- With a 1.6.1 as one of two relays, [39 datagrams between Laneways were lost](checks/chaos-on-fresh-seeds.md) after a renewal.
 - In runs with upgrades, up to 0.04% of UDP to a relayed Nebula was lost.
 - In a run of `audit-chaos`, a path grew 100 ms longer while its sender was paused, and [its last 17 datagrams were lost](bugs/longer-path-loses-its-last-packets.md).
 - A slow peer behind a qdisc of 10,000 packets filled a shared send socket, and another peer lost 0.4 s. With 1,000 it did not.

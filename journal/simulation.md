@@ -45,7 +45,7 @@ go test ./internal/sim -run SiteRestart -sim.hosts 5000
 ## Where the simulation itself was wrong
 
 - It held stock receivers to the order promise, which is not made for them. For a while they only counted, but they run our guard, so that could
-  have hidden its faults. The check is back: see [review-style.md](review-style.md).
+  have hidden its faults. The check is back: see [review-style.md](checks/review-style.md).
 - Its stock hosts took one roam in 20 ms, as our data path reports them, where Nebula takes each. That made port searches look
   worse than they are. A test request from a stock peer now always roams, in the daemon too.
 - The heap check read 626 KB of growth in one run and 17 KB in a shorter one. Most of the profile was the runtime's own memory. On

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Four paths of 60 Mbit/s die and leave four of 2, at a round trip of 40 ms, under two CUBIC and two BBR transfers. With [streams](repair.md), [a tester](windows-check.md), a model, saw
+Four paths of 60 Mbit/s die and leave four of 2, at a round trip of 40 ms, under two CUBIC and two BBR transfers. With [streams](repair.md), [a tester](checks/windows-check.md), a model, saw
 stalls of 1.2 to 2.2 s in eleven runs and 3.3 s in one. Without them it was 1.0 s at most. Three earlier fixes had each given old data up sooner.
 
 `TestTransfersFailOverToMuchSlowerPaths` is the same scene in simulation. A stall is a time in which the receiving program reads nothing.

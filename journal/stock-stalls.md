@@ -4,7 +4,7 @@ This design has been replaced: see [one path model for Nebula peers](stock-watch
 
 ## The problem
 
-About every other chaos run of 30 minutes [broke promise 4](closing-check.md), always for TCP with a stock peer. Laneway cannot send a stock host's lost
+About every other chaos run of 30 minutes [broke promise 4](checks/closing-check.md), always for TCP with a stock peer. Laneway cannot send a stock host's lost
 data again. TCP retries at about 0.2, 0.7 and 1.6 s, so a stall of 3 s takes four losses in a row. One such stall a run is too few to learn from.
 
 So the count was taken one step earlier: stalls over 1.5 s, which take three losses. The lab was altered to trace stalls from 1.1 s and to keep the daemons' logs,
@@ -88,7 +88,7 @@ Data that changes tunnel twice within 1 s cannot be told from stragglers, and is
 
 Closing at once lost 0.75 s after crossed handshakes, where the peer has only just taken up the spare, so the close waits for that second to pass. It also cut off a relay's idle pairs,
 which showed an older hole: Nebula moves only busy relay entries to a new tunnel, and an idle pair of Nebulas waited 11 to 21 s after our relay's rekey. The relay now moves them itself,
-though [only after its own new certificate, and for 32 s at most](closing-check.md#review-of-2024487).
+though [only after its own new certificate, and for 32 s at most](checks/closing-check.md#review-of-2024487).
 
 ## 5. Tails died with their tunnel
 

@@ -1,6 +1,6 @@
 # A chaos check with no excuses
 
-Succeeds the excuses of [long timeouts](long-timeouts.md), and closes most of the gaps that [the first closing check](closing-check.md#what-the-checker-misses) lists.
+Succeeds the excuses of [long timeouts](long-timeouts.md), and closes most of the gaps that [the first closing check](checks/closing-check.md#what-the-checker-misses) lists.
 
 ## The problem
 
@@ -81,7 +81,7 @@ failed, so the test is not yet steady.
 
 ### Forty fresh seeds
 
-[The third closing check](closing-check-3.md#cis-run) passed 30 of 40. Eight of the failures were traced in its logs.
+[The third closing check](checks/closing-check-3.md#cis-run) passed 30 of 40. Eight of the failures were traced in its logs.
 
 | What failed | Cause | Now |
 |---|---|---|

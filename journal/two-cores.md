@@ -53,7 +53,7 @@ In the trial, two workers for one transfer gave 14.5 against 13.5, a spin for th
 
 ## A second sitting, and the rival
 
-At 409eaad, on a quiet Zen 3 again, over 5 seeds of 3 to 10 s, with one lab driving both release builds in turn. [Earlier figures](earlier-figures.md#throughput) has every range.
+At 409eaad, on a quiet Zen 3 again, over 5 seeds of 3 to 10 s, with one lab driving both release builds in turn. [Earlier figures](checks/earlier-figures.md#throughput) has every range.
 
 | Case | 805f6e7 | Now | Ratio | Aim |
 |---|---|---|---|---|

@@ -10,7 +10,7 @@ It must ignore random loss and still stop for a policer or a 2 ms queue, leave o
 `internal/sim/bottleneck` runs controllers against each other on one link, datagram by datagram, with timers up to 1 ms late.
 `go run ./experiments/windows -design NAME -seed 1000 -seeds 10 -drawn 400` gives a column below. Tuning used seeds from 1, so these were new.
 Its CUBIC and BBR are outlines. Its links come from the same ranges as those tuned on, so it is no proof for other networks.
-Runs on real daemons shared a machine with a load of 50 to 300 on 32 cores, and say so by "lab". [Timings on a quiet one](windows-timed.md) are separate.
+Runs on real daemons shared a machine with a load of 50 to 300 on 32 cores, and say so by "lab". [Timings on a quiet one](checks/windows-timed.md) are separate.
 
 ## Four designs
 

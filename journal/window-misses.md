@@ -46,19 +46,19 @@ Rows with a link were not measured again.
 
 | Case | Target | Figure | |
 |---|---|---|---|
-| 0.1% loss at 10 and 40 ms | 90 | [102](windows-timed.md); [93 to 101](main-job-timed.md) | Met |
-| `main-loss` | 85 | [96 to 98](main-job-timed.md) | Met |
-| Queues of 2 ms | 90 | [94, 42, 98](main-job-timed.md) | Met by the median |
-| `main-wan` | 90 | [83 to 93](main-job-timed.md) | Missed, probably by unpaced starts |
+| 0.1% loss at 10 and 40 ms | 90 | [102](checks/windows-timed.md); [93 to 101](checks/main-job-timed.md) | Met |
+| `main-loss` | 85 | [96 to 98](checks/main-job-timed.md) | Met |
+| Queues of 2 ms | 90 | [94, 42, 98](checks/main-job-timed.md) | Met by the median |
+| `main-wan` | 90 | [83 to 93](checks/main-job-timed.md) | Missed, probably by unpaced starts |
 | `main-policer` | 90 | 75 to 79 | [Since met](policers-and-throttles.md) |
 | `trunk40x2`, simulated | 95 | 101, at worst 99, on 4 seeds | Met |
 | 5th percentile of `farm` and `random` | 90 | [88, 84](window-on-unseen-networks.md) | Missed, not traced further |
-| `spread-warm` | 90 | [86 to 98](main-job-timed.md) | Missed by the median, not traced |
+| `spread-warm` | 90 | [86 to 98](checks/main-job-timed.md) | Missed by the median, not traced |
 | `files80` | 85 | 58, 70 | Missed, as above |
 | Back to 95% after paths work again, simulated | 5 s | 2.4 s, at worst 3.1, on 4 seeds | Met |
 | Off a throttled path, on real daemons | 5 s | 14 s | [Since met](policers-and-throttles.md) |
 | Others' CUBIC at 40 ms, in short queues and behind policers, modelled | 80 | 77 to 95 | Missed in 4 cases of 9 |
 | Clean `main` keeps its rate and cost | 95% | [100% and 90%](clean-lan.md) | Rate met, cost missed |
-| Calls beside transfers | No slower | [2.9 ms against 3.0](windows-timed.md), beside six | Not timed with every path full |
+| Calls beside transfers | No slower | [2.9 ms against 3.0](checks/windows-timed.md), beside six | Not timed with every path full |
 | Toward a fast Nebula | 6.4 Gbit/s | [5.9](nebula-pace-under-loss.md) | Missed, not traced |
 | Ten minutes on real daemons | | | Not run |

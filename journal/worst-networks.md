@@ -1,6 +1,6 @@
 # The worst drawn networks
 
-`random` and `farm` had medians at the ideal, and [5th percentiles](window-on-unseen-networks.md) of 84 and 88, where 90 was asked. `recovery` took [5.4 s](first-windows-timed.md), where 5 were asked.
+`random` and `farm` had medians at the ideal, and [5th percentiles](window-on-unseen-networks.md) of 84 and 88, where 90 was asked. `recovery` took [5.4 s](checks/first-windows-timed.md), where 5 were asked.
 Figures are from `simbench`, in % of the ideal, unless they say "lab". The timelines of the worst of seeds 1 to 80 gave the causes.
 
 ## `random`

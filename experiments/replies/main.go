@@ -1,5 +1,5 @@
 // Command replies times large answers to requests between two daemons, with lanes.windows on and off in turn.
-// Its argument is the daemon. journal/windows-check.md has the results.
+// Its argument is the daemon. journal/checks/windows-check.md has the results.
 package main
 
 import (

@@ -1,6 +1,6 @@
 # A flow of bursts stayed on a narrow path for over 3 s
 
-**Found by** [the last check](../last-check.md)'s tester, a model: `final4-bursts-stay-on-a-narrow-path`.
+**Found by** [the last check](../checks/last-check.md)'s tester, a model: `final4-bursts-stay-on-a-narrow-path`.
 
 **How it showed.** Between two Laneways, seven paths of eight turned narrow. A flow that sent 30 long datagrams twice a second lost everything for 3.2 s, in one run of three. Steady flows stalled for under a second. b7a7fb0 stalled for 4.5 s.
 

@@ -22,7 +22,7 @@ The live tunnel that real storms lost, twice in about 20, was not looked for. `T
 
 **Left.** A Nebula lighthouse says nothing, and then all is as before. A caller of a popular Nebula whose first message is lost waits 0.5 s, not 0.1.
 
-A call to a lighthouse or relay is always so patient, even while data waits for it. A host that restarted behind a NAT, with four to seven paths dead, took 9 s to reach its lighthouse ([seed 436677](../recorded-chaos.md)).
+A call to a lighthouse or relay is always so patient, even while data waits for it. A host that restarted behind a NAT, with four to seven paths dead, took 9 s to reach its lighthouse ([seed 436677](../checks/recorded-chaos.md)).
 Widening those calls was rejected, by reading: when a site restarts, each of 900 hosts would cost a slow Nebula lighthouse 60 more key exchanges.
 
 **Tests.** `TestCalmFirstContactPassesDeadPaths` and `TestSlowNebulaHubHearsNoMoreFromUsThanFromNebulas`.

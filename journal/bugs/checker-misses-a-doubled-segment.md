@@ -1,6 +1,6 @@
 # The chaos checker could miss a doubled TCP segment, and reordering at Nebula
 
-**Found by** reading (T2), in [the third closing check](../closing-check-3.md#holes-in-the-checker).
+**Found by** reading (T2), in [the third closing check](../checks/closing-check-3.md#holes-in-the-checker).
 
 **Cause.** The ledger nets what was sent against what was delivered, so a lost copy paid for a doubled one with the same key. The hole was narrower than it was thought to be.
 In `lanelab chaos` the key holds TCP's timestamp, so it was open only to duplicate acknowledgements, which differ in nothing else than their IP ID. In the drill, 31 connections of 32 are keyed without the timestamp, and there any lost retry hid a double.

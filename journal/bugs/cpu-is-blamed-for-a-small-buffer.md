@@ -1,6 +1,6 @@
 # The verdict blamed CPU alone for a small TCP buffer
 
-**Found by** a model that [tried the product as a newcomer](../newcomer-check.md).
+**Found by** a model that [tried the product as a newcomer](../checks/newcomer-check.md).
 
 **How it showed.** With a send buffer of 8 KiB, the verdict was only "short of CPU".
 

@@ -1,6 +1,6 @@
 # `status` blamed the present path for an ECN fault
 
-**Found by** reading (K30), in [a closing check](../closing-check-4.md).
+**Found by** reading (K30), in [a closing check](../checks/closing-check-4.md).
 
 **Cause.** A lane keeps a fault across moves for a minute, on purpose: see [ECN](../ecn.md). And a path that drops long datagrams, but answers short probes, fails validation as one that drops ECN does.
 The line in `status` stated one cause, on the present path, as a fact.

@@ -12,7 +12,7 @@
 | 1.60 | The third is lost, and no copy arrives | 1,728 ms |
 | 3.36 | The fourth arrives | |
 
-**Cause.** Laneway [repeats an unanswered retry](../nebula-in-chaos.md#retries-lost-in-a-full-queue), but did so only after a test, 100 to 250 ms later. A copy has the counter of the original, and the replay window of
+**Cause.** Laneway [repeats an unanswered retry](../checks/nebula-in-chaos.md#retries-lost-in-a-full-queue), but did so only after a test, 100 to 250 ms later. A copy has the counter of the original, and the replay window of
 every Nebula up to 1.11.1 is 1,024. So above about 5,000 datagrams a second Nebula refused the copies. The simulated Nebula has our own window of 8,128, which hid that.
 With many transfers there were two more causes: each test took only one copy, and a full table of tails dropped the oldest, which are the unanswered ones.
 

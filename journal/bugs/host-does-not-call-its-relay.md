@@ -34,7 +34,7 @@ With `tunnels.drop_inactive`, an idle tunnel to a relay is made again.
 
 **Tests.** `internal/sim/relay_own_test.go`. `TestHostBehindARandomPortNATIsReachedAtOnceByItsRelay` took over 3 s before.
 
-**A regression from that fix.** A model that tested it saw relayed pairs wait 3 to 6.6 s after a restart, in [chaos runs](../fault-check-gate.md). The host called its relay as it started, before any lighthouse could say where that was.
+**A regression from that fix.** A model that tested it saw relayed pairs wait 3 to 6.6 s after a restart, in [chaos runs](../checks/fault-check-gate.md). The host called its relay as it started, before any lighthouse could say where that was.
 If the lighthouse was slow to reach, the handshake's quick retries were spent by then. A relay with no known address is now called only once a lighthouse has a tunnel, and then at once.
 The test is `TestOwnRelayIsSoonReachedPastADeadPathAfterASlowLighthouse`, where the relay took 9 to 15 s, and now 0.9 s. These are stalls of over 3 s in 100 simulated restarts behind a random-port NAT, with the longest or the median:
 

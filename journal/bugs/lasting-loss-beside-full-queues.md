@@ -86,7 +86,7 @@ A first trial spaced the simulation's deferred steps, and changed nothing: one s
 
 ## Is it a regression?
 
-[The sixth check](../closing-check-6.md#lanelab-chaos) saw such misses only with the later build. A model ran its seed 990498171 once with each build, side by side on starved cores, for 70 s with faults of paths and links.
+[The sixth check](../checks/closing-check-6.md#lanelab-chaos) saw such misses only with the later build. A model ran its seed 990498171 once with each build, side by side on starved cores, for 70 s with faults of paths and links.
 It counted the scattered losses between Laneway hosts, whether or not the checker would excuse them.
 
 | Build | Lost | Flows that lost over 15% in some 1.4 s | Worst |

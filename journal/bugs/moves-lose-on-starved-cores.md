@@ -1,6 +1,6 @@
 # Open: a move by choice loses packets on starved cores
 
-**Found by** chance failures of `TestOrderAcrossMoves` ([K5](../intermittent-failures.md#what-is-left)).
+**Found by** chance failures of `TestOrderAcrossMoves` ([K5](../checks/intermittent-failures.md#what-is-left)).
 
 **Repeated** with four to six of its labs on three busy cores: 22 of 48 cases that may lose nothing lost 1 to 467 datagrams in a direction. None was out of order. Run one at a time, three cases of three lost nothing, and had no gap over 180 ms.
 

@@ -1,6 +1,6 @@
 # Partly open: a tunnel with Nebula can stay on a degraded path
 
-**Found by** earlier chaos runs ([K25](../closing-check-4.md)), in which three UDP flows from Nebula still lost 16 to 23% after 3 s. CI erased all lasting loss of such pairs from its record.
+**Found by** earlier chaos runs ([K25](../checks/closing-check-4.md)), in which three UDP flows from Nebula still lost 16 to 23% after 3 s. CI erased all lasting loss of such pairs from its record.
 
 **Cause.** Only our source port can change, so one move in eight leaves the way back on the same path. A tunnel that fills its path loses as many probes to its own queue as to the fault.
 

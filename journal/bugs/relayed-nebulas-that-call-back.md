@@ -1,6 +1,6 @@
 # Two relayed Nebulas whose handshakes crossed could lose their tunnel
 
-**Found by** a failure of `TestIdleRelayedPairOutlivesTheRelaysNewTunnels`, after which `punchy.respond` was turned off for its Nebulas. See [the audit](../test-audit.md#weaker-and-left-so).
+**Found by** a failure of `TestIdleRelayedPairOutlivesTheRelaysNewTunnels`, after which `punchy.respond` was turned off for its Nebulas. See [the audit](../checks/test-audit.md#weaker-and-left-so).
 
 **Cause**, by 1.11.1's debug log. With `punchy.respond` both ends call. If the handshakes cross, each sends on the tunnel that it began. At its check the lower address takes up any spare on which it has heard something.
 It has heard both, so it changes twice, and ends where it began. If the pair is then idle, each drops the other's tunnel about 21 s after the call, and sends no recv_error through a relay.

@@ -18,7 +18,7 @@ The script then lost nothing in 12 runs of 12. A peer that was killed and restar
 
 **Rejected.** That tester's attempt did the first for any new tunnel. A peer that has restarted may have lost its other address. Its first packet is not Away, so it is now believed.
 
-**Tests.** `TestRenewedPeerStaysOffALinkThatOnlySends` failed 5 times of 5 before the first fix. `TestRenewalBesideALinkThatOnlySendsLosesNothing` has a case for each way, and they failed 3 runs of 3 and 2 of 2 before. [A later audit](../test-audit.md#the-tests-of-a-link-that-only-sends) could not make the first fail.
+**Tests.** `TestRenewedPeerStaysOffALinkThatOnlySends` failed 5 times of 5 before the first fix. `TestRenewalBesideALinkThatOnlySendsLosesNothing` has a case for each way, and they failed 3 runs of 3 and 2 of 2 before. [A later audit](../checks/test-audit.md#the-tests-of-a-link-that-only-sends) could not make the first fail.
 These tests used to leave it to chance where each host's search ended, and skipped a run that missed its case. Filters now steer the searches, and with the test of a given-up address taken out, both tests of roams fail 3 runs of 3.
 On one crowded core the test of loss still lost a few packets in 1 run of 5. The first packets of the new tunnel were suspected, wrongly: it was the 5 ms queue of the test's links, which now have no rate.
 

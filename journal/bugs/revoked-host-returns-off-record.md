@@ -1,6 +1,6 @@
 # A revoked host was adopted with an earlier key
 
-**Found by** a model, in [a review of the fleet](../fleet-review.md).
+**Found by** a model, in [a review of the fleet](../checks/fleet-review.md).
 
 **How it showed.** After `fleet revoke`, the machine joined with a token and an earlier key, whose certificate `nebula-cert` had signed and not kept. It was renewed from then on.
 

@@ -1,6 +1,6 @@
 # A search that gave up left Nebula at another port
 
-**Found by** a model's [review](../review-crowds-and-fabrics.md) (K11). A tester did not repeat it in nine tries on the real programs.
+**Found by** a model's [review](../checks/review-crowds-and-fabrics.md) (K11). A tester did not repeat it in nine tries on the real programs.
 
 **How it showed.** In `compat`'s rig, with recv_errors off and every way back dead, Nebula was still sending to a pool port a minute after the data had ended. If that port's path stays dead or is filtered, Nebula is not heard until we next send.
 

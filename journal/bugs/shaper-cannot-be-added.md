@@ -25,7 +25,7 @@ The medians are 5% lower, but the default won 4 pairs of 10 with one stream and 
 On 32 otherwise idle EPYC vCPUs, five runs in turn with only this commit reverted showed no cost. One unshaped transfer had 8.2 Gbit/s (7.8 to 9.7) with `noqueue`, and 8.3 (7.8 to 8.8) without.
 Eight had 36.0 (29.0 to 36.5) and 36.9 (34.1 to 38.1).
 
-The default also takes 24 MB of the kernel's memory, and [slows the start of many daemons on one machine](../drill-of-900.md#why-daemons-started-slowly).
+The default also takes 24 MB of the kernel's memory, and [slows the start of many daemons on one machine](../checks/drill-of-900.md#why-daemons-started-slowly).
 
 **What is left.** A device that da8302b made keeps its `noqueue` through an upgrade.
 

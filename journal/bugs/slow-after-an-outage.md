@@ -1,6 +1,6 @@
 # Partly open: a flow can wait over 3 s after a host's outage has ended
 
-**Found by** earlier chaos runs ([the fourth closing check](../closing-check-4.md)): TCP waited up to 4.5 s between Laneway hosts and 9.4 s with Nebula, and UDP 0.6 and 1.3 s. CI allowed 60 s and said nothing.
+**Found by** earlier chaos runs ([the fourth closing check](../checks/closing-check-4.md)): TCP waited up to 4.5 s between Laneway hosts and 9.4 s with Nebula, and UDP 0.6 and 1.3 s. CI allowed 60 s and said nothing.
 
 **Cause.** TCP doubles its timeout during the outage, and the next retry can be as far off as the outage was long. A fleet of Nebulas alone waited up to 12.5 s.
 
@@ -24,7 +24,7 @@ A path that dies just after Nebula's pause (K24) is [another bug](pause-passes-f
 
 ## A pause becomes a round trip
 
-In [the recorder's seed 422862](../closing-check-5.md#again-after-3f0685a1), two transfers from a Laneway to a Nebula in a NAT never ended. The run kept every inner packet, and `ss -ti` at its end.
+In [the recorder's seed 422862](../checks/closing-check-5.md#again-after-3f0685a1), two transfers from a Laneway to a Nebula in a NAT never ended. The run kept every inner packet, and `ss -ti` at its end.
 
 | Time, s | What the record shows |
 |---|---|

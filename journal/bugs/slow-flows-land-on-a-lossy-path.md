@@ -35,7 +35,7 @@ By reading, a channel that is new at a hop does not wait for a proof, however ol
 
 ## Paths that flap
 
-A relay's frames landed on a flapping path for 0.6 s in [one run of nine](../closing-check-5.md#before-the-last-commits) of `TestPromisesHoldInChaos` on five cores.
+A relay's frames landed on a flapping path for 0.6 s in [one run of nine](../checks/closing-check-5.md#before-the-last-commits) of `TestPromisesHoldInChaos` on five cores.
 Its record shows them leaving a path that had just overflowed. The log's rate limit hid the reason, so **which of the causes below it was is not known**.
 
 A tap in the simulation then classed every landing (`experiments/slow-flows`). In 192 faults of each kind, none came after 2.5 s on a path that lost 30%, and five did on one that flapped quickly.

@@ -1,6 +1,6 @@
 # Open: with a long way back, a small window can stay on the long path
 
-**Found by** [the audit of changed tests](../test-audit.md#the-small-window). The case had been taken out of `TestSmallWindowGetsTheShortPath` after it failed.
+**Found by** [the audit of changed tests](../checks/test-audit.md#the-small-window). The case had been taken out of `TestSmallWindowGetsTheShortPath` after it failed.
 
 **How it shows.** Two transfers with windows of 200 and 90 packets fill 1.56 of two paths, where changing places would fill both. Nothing is lost or stalled.
 

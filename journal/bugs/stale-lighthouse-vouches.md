@@ -1,6 +1,6 @@
 # A stale or empty lighthouse vouched for a restored database
 
-**Found by** a model, in [a review of the fleet](../fleet-review.md), which has the options.
+**Found by** a model, in [a review of the fleet](../checks/fleet-review.md), which has the options.
 
 **How it showed.** A restored authority took joins while the only lighthouse with the later leases and revocations was off.
 

@@ -2,7 +2,7 @@
 
 **Source.** The list of known bugs named the denials of service in `SECURITY.md`, and said that Nebula's key is both an AEAD key and an HKDF input.
 
-**The key.** That was true of the first lane protocol, which `journal/review-handshakes.md` reviewed. Since protocol 2, and so in both releases, lane keys come from
+**The key.** That was true of the first lane protocol, which `journal/checks/review-handshakes.md` reviewed. Since protocol 2, and so in both releases, lane keys come from
 Noise's `REKEY` of that key (`laneRoot` in `plane/keys.go`), which keys nothing but the cipher. `SECURITY.md` has nothing to add.
 
 **The denials of service.** Each was read again, by a model, and none was run. Three touch a live tunnel:

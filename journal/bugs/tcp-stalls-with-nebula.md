@@ -1,6 +1,6 @@
 # Partly open: TCP with a Nebula peer can stall for over 3 s
 
-**Found by** `check-dead-paths-from-nebula` and earlier chaos runs ([K23](../closing-check-4.md)): 15 times in 1,143 faults, for up to 11.9 s, while the pair's UDP went on. CI erased these stalls from its record, or left their cases out.
+**Found by** `check-dead-paths-from-nebula` and earlier chaos runs ([K23](../checks/closing-check-4.md)): 15 times in 1,143 faults, for up to 11.9 s, while the pair's UDP went on. CI erased these stalls from its record, or left their cases out.
 
 | Case | Why | Test, an expected failure |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Partly open: three hangs that were long unexplained
 
-**Found by** earlier chaos runs ([K9](../closing-check-3.md)), with no script. A model has since repeated the first two with no tunnel at all.
+**Found by** earlier chaos runs ([K9](../checks/closing-check-3.md)), with no script. A model has since repeated the first two with no tunnel at all.
 
 ## iperf3 received nothing after its server's Nebula was killed: not Laneway's
 

@@ -1,6 +1,6 @@
 # Waves of dead paths could stall busy hosts for 4 s
 
-**Found by** [end-to-end runs on busy cores](../intermittent-failures.md#what-is-left) (K14): three paths die, then four others, then all but one, for 4 s each and 1 s apart.
+**Found by** [end-to-end runs on busy cores](../checks/intermittent-failures.md#what-is-left) (K14): three paths die, then four others, then all but one, for 4 s each and 1 s apart.
 
 **How it shows.** In the simulation, one of the two hosts is paused for up to 200 ms twice a second. Of 200 seeds, 4 stalled a flow for 3.4 to 4.0 s. With no pauses, the longest of 40 was 2.6 s, which is too few to show that the pauses matter.
 

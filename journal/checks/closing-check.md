@@ -5,9 +5,9 @@
 Records of `lanelab chaos` and `lanelab drill`, each judged by a model that wrote none of the code or the checker, with scripts that share
 nothing with the checker. They agreed with its verdicts on the four chaos runs and four drills that are set out in full below.
 
-**In one chaos run of `d15646c`, all five promises held, as [the manual](../docs/promises.md) scopes them.** The worst stall that counts took 1.71 s, and
+**In one chaos run of `d15646c`, all five promises held, as [the manual](../../docs/promises.md) scopes them.** The worst stall that counts took 1.71 s, and
 2,143 stalls over 3 s were excused, all but 3 by a fault of one of their hosts. One pass does not show that the misses are gone: about every other run passed
-before [the work on stalls](stock-stalls.md). The drills were not repeated after `f3b037d`. A review found [a regression in relaying](#review-of-2024487) at `d15646c`.
+before [the work on stalls](../stock-stalls.md). The drills were not repeated after `f3b037d`. A review found [a regression in relaying](#review-of-2024487) at `d15646c`.
 `0465e97` fixes it, as checked on real daemons, but an idle relayed pair of Nebulas again waits about 13 s after one of them renews its certificate.
 
 Promises 1, 2, 3 and 5 held in every run of this table.
@@ -59,7 +59,7 @@ took 1.48 and 1.46 s, toward Nebula 1.10.3 as a path died at 1035.4 s.
 | Met a fault of one of its hosts: Laneway pair | 185, 6.83 s | 136, 4.36 s |
 | The same, with stock | 1,078, 13.45 s | 741, 6.69 s |
 | A stock pair on a lossy, flapping or narrow path | 3, 4.09 s | 0 |
-| Laid on [TCP's long timeout](long-timeouts.md) | 0 | |
+| Laid on [TCP's long timeout](../long-timeouts.md) | 0 | |
 
 **The exceptions are wide.** A stall of 3 s would have been excused if it began in 14 to 17% of the run for a Laneway pair, and in 21 to 34% for a stock pair.
 
@@ -98,7 +98,7 @@ the two runs below. The lab's checker gave the same five verdicts. The binary th
 |---|---|---|
 | Met a fault of one of its hosts | 1,321, 13.43 s | 893, 7.36 s |
 | A stock pair on a lossy, flapping or narrow path | 38, 13.69 s | 2, 4.08 s |
-| Laid on [TCP's long timeout](long-timeouts.md) | 0 | |
+| Laid on [TCP's long timeout](../long-timeouts.md) | 0 | |
 
 Of the stalls excused by a fault, 14 overlapped it for under 0.5 s. The worst took 6.64 s, and 0 of them had Laneway at both ends.
 
@@ -150,7 +150,7 @@ retry, or the answer to it, so it waited 1.7 s more. No exception covers this.
 | A stock pair's TCP, on a path that dropped large packets | 22, 7.9 s | 32, 7.4 s |
 | The same, UDP | 3, 5.3 s | 3, 5.5 s |
 | A stock pair's TCP, on a path that lost 30% or flapped | 21, 10.8 s | 21, 7.0 s |
-| Laid on [TCP's long timeout](long-timeouts.md) | 1, 5.12 s | 0 |
+| Laid on [TCP's long timeout](../long-timeouts.md) | 1, 5.12 s | 0 |
 
 - The 5.12 s stall lost no segment. A pause of the receiver, over 5 s before, had left a timeout of 4.46 s. The pair changed path several times meanwhile.
 - **Some stalls put down to a host fault came after it.** The checker allows 1 s of slack, and 8 and 7 stalls began within it, as a pause or partition
@@ -263,7 +263,7 @@ reviewed it, and ran each case of its column once with each Nebula. An empty cel
 - `TestRelayOffersWaysUntilGrantedButNotAfterARestart` passes. With the code before the fix it fails on all 3 seeds, for both the missing repeats and the request after a restart.
 - The chaos fleet has no relay, so no record shows any of this.
 - By reading, a stock peer with any relay entry, even an idle one, loses the quick close of its replaced tunnel, and with it
-  [that fix](stock-stalls.md#4-the-order-guard-dropped-a-stock-peers-return). Idle entries outlive the relay's own renewals, up to 4,096 for each peer.
+  [that fix](../stock-stalls.md#4-the-order-guard-dropped-a-stock-peers-return). Idle entries outlive the relay's own renewals, up to 4,096 for each peer.
 - No bug was found in the changes to `retire.go` and `chase.go`. The simulation passes with the former undone, and `2024487` adds no test of a repeated close.
 
 ## Review of the data path
@@ -292,7 +292,7 @@ The changes since `6c9dff6` were read for a way to deliver a packet twice, out o
   `ed7b950` fixed: a fragment that overtook its first was held for a marker, and completed its datagram late. The cause is inferred, but E and the next
   four runs had none in over 15 million.
 - **TCP.** All 11 stalls of B to D, of up to 25.6 s, and six of E's followed a pause, kill or partition of the connection's own host, while UDP beside them
-  was back in 0.5 s. The record then held neither packets nor timers. That led to the traces and the resent tails in [long timeouts](long-timeouts.md).
+  was back in 0.5 s. The record then held neither packets nor timers. That led to the traces and the resent tails in [long timeouts](../long-timeouts.md).
 - **A wrong guess, half right.** The lab's own pacing of TCP was suspected, and ten minutes of `ss` showed no socket waiting 3 s on it. A later run showed
   that it could make a gap of 1.6 s, which one loss then doubled.
 - **F and G.** Three of their five misses began with a timeout of 4 to 7 s that a restart or pause had left, and then lost a retry. The other two lost three

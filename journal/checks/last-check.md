@@ -34,21 +34,21 @@ These are all the reports with this build at an end.
 | Seed | Report | Known issue |
 |---|---|---|
 | 653299 | Seven paths of eight turned narrow. A flow of bursts between two hosts of this build lost everything for 3.0 s | **None fits.** See below |
-| 363178 | Relayed flows to two idle hosts behind NATs stalled for 4.3 s and 5.0 s. The second then paused, and first got through after 10.4 s. Six paths from the relay were dead at first, and the lighthouse had just restarted | [No way to ask](bugs/nat-with-no-way-to-ask.md), [most paths dead](bugs/nat-and-most-paths-dead.md) |
+| 363178 | Relayed flows to two idle hosts behind NATs stalled for 4.3 s and 5.0 s. The second then paused, and first got through after 10.4 s. Six paths from the relay were dead at first, and the lighthouse had just restarted | [No way to ask](../bugs/nat-with-no-way-to-ask.md), [most paths dead](../bugs/nat-and-most-paths-dead.md) |
 | 363178 | A paused sender's TCP packets were "lost with no drop" | None needed. It woke to three dead paths, which dropped 283 of its data packets. The checker looks for drops only around the time that a packet was written |
-| 840117 | With seven paths dead, flows from behind NATs stalled for 3.6 s, and from a 0.1.0 for 3.3 and 10 s | [Most paths dead](bugs/nat-and-most-paths-dead.md). The 10 s fits loosely: that flow left a NAT, and its sender was upgraded meanwhile |
-| 328710, 840117 | Stalls of up to 5.5 s after a restart or crash behind a NAT, with five or seven paths dead | [First contact](bugs/callers-and-slow-hubs.md) |
-| 624408 | Stalls of up to 9 s with a 1.6.1 behind a NAT, whose path was dead. Two packets were lost as we called it again | [It has one path](bugs/nebula-in-a-nat-has-one-path.md) |
-| 624408 | TCP waited 5.9 s after a Nebula's acknowledgement was lost as paths died | [TCP with Nebula](bugs/tcp-stalls-with-nebula.md) |
-| 153050 | TCP from a 1.10.3 stalled for 4.4 and 9.4 s. Its long packets were lost, with six paths dead and a seventh narrow | The same, and [a degraded path](bugs/nebula-stays-on-a-degraded-path.md) |
-| Eleven seeds | TCP waited after a host's outage: up to 13.5 s between hosts of this build, and 26.8 s from a Nebula. The checker excuses this | [After an outage](bugs/slow-after-an-outage.md) |
-| 328710, 252426, 624408, 153050 | Packets from a Nebula came out of order just after its handshake | No row. [Promise 2](../docs/promises.md#2-a-flow-arrives-in-order) leaves out Nebula's handshake queue |
-| 208957, 589839, 731905 | A revoked host's traffic resumed 3.7 to 5.7 s after it had a new certificate | [The refused call must end](bugs/corrected-certificate-waits-for-a-long-call.md). The row names only a raised `handshakes.retries`, and this was the default |
+| 840117 | With seven paths dead, flows from behind NATs stalled for 3.6 s, and from a 0.1.0 for 3.3 and 10 s | [Most paths dead](../bugs/nat-and-most-paths-dead.md). The 10 s fits loosely: that flow left a NAT, and its sender was upgraded meanwhile |
+| 328710, 840117 | Stalls of up to 5.5 s after a restart or crash behind a NAT, with five or seven paths dead | [First contact](../bugs/callers-and-slow-hubs.md) |
+| 624408 | Stalls of up to 9 s with a 1.6.1 behind a NAT, whose path was dead. Two packets were lost as we called it again | [It has one path](../bugs/nebula-in-a-nat-has-one-path.md) |
+| 624408 | TCP waited 5.9 s after a Nebula's acknowledgement was lost as paths died | [TCP with Nebula](../bugs/tcp-stalls-with-nebula.md) |
+| 153050 | TCP from a 1.10.3 stalled for 4.4 and 9.4 s. Its long packets were lost, with six paths dead and a seventh narrow | The same, and [a degraded path](../bugs/nebula-stays-on-a-degraded-path.md) |
+| Eleven seeds | TCP waited after a host's outage: up to 13.5 s between hosts of this build, and 26.8 s from a Nebula. The checker excuses this | [After an outage](../bugs/slow-after-an-outage.md) |
+| 328710, 252426, 624408, 153050 | Packets from a Nebula came out of order just after its handshake | No row. [Promise 2](../../docs/promises.md#2-a-flow-arrives-in-order) leaves out Nebula's handshake queue |
+| 208957, 589839, 731905 | A revoked host's traffic resumed 3.7 to 5.7 s after it had a new certificate | [The refused call must end](../bugs/corrected-certificate-waits-for-a-long-call.md). The row names only a raised `handshakes.retries`, and this was the default |
 
 **The narrow path.** The flow sent 30 datagrams of 1,200 bytes at once, twice a second. Its lane stayed on a path of 1,280 bytes and lost 210, while the pair's other traffic had found the wide path within 0.7 s.
 `final4-bursts-stay-on-a-narrow-path` gives three such pairs that fault four times. In three runs the longest stalls were 1.5, 3.2 and 1.5 s, and no steady flow stalled for a second.
 With three narrow paths nothing stalled for a second, and with seven dead ones the longest was 2.0 s. b7a7fb0 stalled for 4.5 s, so it is no regression.
-A first version with less traffic gave 2.0 s, and 4.5 s on b7a7fb0. The cause was not traced. [Promise 4's scope](../docs/promises.md#4-flows-resume-within-3-seconds) allows it, but the known issues lack it.
+A first version with less traffic gave 2.0 s, and 4.5 s on b7a7fb0. The cause was not traced. [Promise 4's scope](../../docs/promises.md#4-flows-resume-within-3-seconds) allows it, but the known issues lack it.
 
 ## Is the README wider than what held?
 
@@ -69,4 +69,4 @@ Nebula's reordering was taken on the checker's word, without comparing counters.
 
 ## Afterwards
 
-The README has taken those changes, and the narrow path is [a known issue](bugs/bursts-stay-on-a-narrow-path.md). [One fix](bugs/quick-answer-hides-a-dead-path.md) came after the commit that was checked.
+The README has taken those changes, and the narrow path is [a known issue](../bugs/bursts-stay-on-a-narrow-path.md). [One fix](../bugs/quick-answer-hides-a-dead-path.md) came after the commit that was checked.

@@ -47,4 +47,4 @@ Six runs of 4 s in turn. The machine's host was busy: its vCPUs waited for 15 to
 | `single`, Gbit/s | 5.2, 7.0, 5.1, 6.2, 8.4, 7.6 | 6.3, 7.9, 8.2, 8.2, 8.1, 7.5 | |
 
 With default settings nothing differs beyond the noise, but one doubt remains. In the quiet runs here and at d97e128, `single` had 8.1, 9.0 and 8.8 Gbit/s against da8302b's 8.4, 9.9 and 10.0.
-[The default qdisc](bugs/shaper-cannot-be-added.md) was not the cause. [Later runs](hundred-gigabits.md) found no regression.
+[The default qdisc](../bugs/shaper-cannot-be-added.md) was not the cause. [Later runs](../hundred-gigabits.md) found no regression.

@@ -1,6 +1,6 @@
 # The first whole build with windows, timed
 
-The manual's figures [mixed many builds](earlier-figures.md), so a model timed 9ae20f1 with [one plan](../experiments/figures). [A later sitting](round-timed.md) has replaced these figures in the manual.
+The manual's figures [mixed many builds](earlier-figures.md), so a model timed 9ae20f1 with [one plan](../../experiments/figures). [A later sitting](round-timed.md) has replaced these figures in the manual.
 
 It ran in turn with da8302b on a 32-vCPU Zen 3 VM that ran nothing else. Both were built with the flags and cipher library of `scripts/release`. Cells are the median and range of seeds 7361 to 7363. No trial failed a check, and none was run again.
 
@@ -75,7 +75,7 @@ Not measured: the 5th percentiles of `farm` and `random`, and the pace toward a 
 | `conns/1/main` | Gbit/s: 17, or 85% of `single` | 9.4 | 8.7 (7.9–9.9) | | **Missed** |
 | `lone-dead` | ms | 300 | 44 (42–441) | | Met, but not in the worst run |
 
-Not measured: real programs, and BBR on the other networks, which [an earlier sitting](striping-targets.md) has.
+Not measured: real programs, and BBR on the other networks, which [an earlier sitting](../striping-targets.md) has.
 
 ## NATs and relays
 
@@ -111,7 +111,7 @@ In the last row, the column for da8302b holds Nebula's figure. No Xeon was at ha
 
 ## The rival and the baseline
 
-The quiet VM takes only two commits of this repository, so these ran on a 32-vCPU Zen 5, on seeds 73610 to 73612. [The baseline](baseline.md) and the rival are plain builds.
+The quiet VM takes only two commits of this repository, so these ran on a 32-vCPU Zen 5, on seeds 73610 to 73612. [The baseline](../baseline.md) and the rival are plain builds.
 
 | Gbit/s; Gbit/CPU-s | 9ae20f1 | 5efdba6 | The rival |
 |---|---|---|---|
@@ -124,7 +124,7 @@ In `trunk`, on four cores, two thirds of our packets were overdue and we carried
 
 ## Every run
 
-`new` is 9ae20f1, `old` is da8302b, and `multiport` is the rival. [The driver](../experiments/figures/measure.py) names the figures. On the Zen 3, by seed:
+`new` is 9ae20f1, `old` is da8302b, and `multiport` is the rival. [The driver](../../experiments/figures/measure.py) names the figures. On the Zen 3, by seed:
 
 ```
 main|new gbit=18.5,18.4,18.6 cap=101,100,101 cpu=2.42,2.71,2.77|old gbit=18.5,18.6,18.6 cap=101,102,101 cpu=2.75,3.2,3.04

@@ -25,11 +25,11 @@ changed or removed from 805f6e7 to 4b42269 was read against its predecessor, by 
 
 | Test | Why it changed |
 |---|---|
-| `TestECNIsCarriedAsInRFC6040` | Two cells differ, by [design](ecn.md#validation): a faulty box's CE and ECT(1) change nothing. Every cell is still checked, by bytes |
+| `TestECNIsCarriedAsInRFC6040` | Two cells differ, by [design](../ecn.md#validation): a faulty box's CE and ECT(1) change nothing. Every cell is still checked, by bytes |
 | `TestECNKeepsAMarkingQueueShortWithoutLoss` | A drop reason that no longer exists is gone from the sum. It also forbids a false alarm now |
 | The doctor's table | The new condition on `lane_loss` is true of the one old row with `path_loss` |
 | `TestAnswerFromTheCalledAddress` | A Laneway caller goes on to the better link at once, so its log is read. Its firewall admits only the called address. Nebula's case is unchanged |
-| `TestLanesUseBothLinks`, `uplink` and `nic` | They follow [the routing table's rule](routing-table.md). Ranked links moved from "shared" to "backup", where they are tested. The old routes of `nic` are among 32 cases |
+| `TestLanesUseBothLinks`, `uplink` and `nic` | They follow [the routing table's rule](../routing-table.md). Ranked links moved from "shared" to "backup", where they are tested. The old routes of `nic` are among 32 cases |
 | `TestPackageUpgrade` | Real systemd in place of stand-ins. It reaches each branch of the script that the five old cases did |
 | The dashboard | The hosts that are behind are now the majority, which the old query got wrong |
 | `checkOneStockTunnel` | A test may have a body of 8 bytes, which the design now allows |
@@ -44,8 +44,8 @@ changed or removed from 805f6e7 to 4b42269 was read against its predecessor, by 
 
 | Test | Change |
 |---|---|
-| `TestMarksOnEverythingAreNotPassedOn` | The same steps. The limit is 2 s once a control message has come marked, and else 30 s; see [ECN](ecn.md#an-honest-queue-can-mark-for-good) |
-| `TestPromisesHoldInChaos` | One run of 90 s for two of 50; see [chaos](strict-chaos.md#one-run-with-everything). After a failure, the cap of 15 s on a known miss with Nebula became one for each wait. It had counted a later outage and its aftermath |
+| `TestMarksOnEverythingAreNotPassedOn` | The same steps. The limit is 2 s once a control message has come marked, and else 30 s; see [ECN](../ecn.md#an-honest-queue-can-mark-for-good) |
+| `TestPromisesHoldInChaos` | One run of 90 s for two of 50; see [chaos](../strict-chaos.md#one-run-with-everything). After a failure, the cap of 15 s on a known miss with Nebula became one for each wait. It had counted a later outage and its aftermath |
 | `compat`'s `sick_path` transcript | Long knocks follow each other sooner |
 
 ## From `409eaad` to the last fixes
@@ -152,7 +152,7 @@ A model that wrote none of these tests tried to narrow each. No seed or generato
 A first draft let us be laxer only on a flow whose verdicts had already differed. Four packets showed that the openers can part while the verdicts agree.
 
 The reader also changed one fixture, which is yet to be checked by another. The lanes of the doctor's `transfer` now have their rates. Its row with 8% loss at 1 Mbit/s has the steady figure too,
-since [a lane's own no longer counts there](bugs/light-loss-reads-as-heavy.md), and a new row at 10 Mbit/s has the lane's alone.
+since [a lane's own no longer counts there](../bugs/light-loss-reads-as-heavy.md), and a new row at 10 Mbit/s has the lane's alone.
 
 ## Four late changes
 
@@ -184,7 +184,7 @@ That model then changed three tests itself, which another has yet to check.
 
 | Test | Change |
 |---|---|
-| `TestReplacedTunnelEndsWithItsCertificate` | Its mock keeps the new tunnel with test replies. With requests alone it was [a deaf peer](bugs/deaf-gateway-never-left.md). It still fails if a spare's certificate is not checked |
+| `TestReplacedTunnelEndsWithItsCertificate` | Its mock keeps the new tunnel with test replies. With requests alone it was [a deaf peer](../bugs/deaf-gateway-never-left.md). It still fails if a spare's certificate is not checked |
 | `TestSteadyLossOutlastsThePausesOfLightTraffic` | The figure must be there at every reading, and not only after a loss |
 | `TestSteadyLossIsReportedBetweenTwoLosses` | No longer an expected failure. Its peer has the new `TxLossLight` |
 
@@ -205,7 +205,7 @@ The `vrelay2` tester, a model that wrote none of them, compared them with acf952
 | Test | Is it as strict? |
 |---|---|
 | `TestPausesOfOurRelayLoseNothingFromANebula`: up to 100 lost are an expected failure | Stricter, and the README lists that loss. It failed 1 run of 26 on overloaded cores, with 8,133 missing. By Nebula's log it was still sending its backlog when the count ended |
-| `TestBusyHostRenewsBehindANebulaRelayWithoutLoss`: up to 500 | Stricter, but it excused any drop of ours other than the sender's `no_relay`, and its row in the README did not cover its case. It failed 1 run of 26, with 936 lost [at the relay](bugs/relay-hold-overflows.md). Its case with a default socket is gone, so only a unit test holds the pace of a release |
+| `TestBusyHostRenewsBehindANebulaRelayWithoutLoss`: up to 500 | Stricter, but it excused any drop of ours other than the sender's `no_relay`, and its row in the README did not cover its case. It failed 1 run of 26, with 936 lost [at the relay](../bugs/relay-hold-overflows.md). Its case with a default socket is gone, so only a unit test holds the pace of a release |
 | `TestADrainWaitsForNoLane`, deleted in `d418ae4` | Yes, by reading. The wait that it tested is gone. `TestSuccessorSendsBehindWhatIsQueued` and the upgrades on transmit rings cover what replaced it |
 
 That model then changed both relay tests, and [that was looser](#four-changes-and-the-expected-failures). The limits were the same. Loss was excused by as many drops at the test's sockets, or at Nebula's sockets and device.
@@ -222,11 +222,11 @@ The `vtcp` tester, a model that wrote none of them, read the first two and put t
 | `236b4dc`: `TestFailoverResendsTheFirstRetry` wants a copy toward Nebula, where it wanted none | Yes for the new behaviour: it fails without the change. But no test of tails failed when the first retry was also repeated with no failover. `TestOnlyAnUnansweredTailIsRepeatedTowardNebula` now has that case. On real daemons, the new copies cost no tunnel with Nebula 1.6.1 or 1.9.5 |
 
 Another model, which wrote neither, checked those two mends (`8de6469`). Both are stricter. The new case of each test fails when its fault is put in: a reset that excuses a stream with data, and copies after 200 ms of silence.
-The half-open case is no expected failure, as [it comes with no tunnel too](bugs/unexplained-hangs.md) and is not our bug. Its error still fails a run, unless nothing was received and a kill in the pair came before the reset.
+The half-open case is no expected failure, as [it comes with no tunnel too](../bugs/unexplained-hangs.md) and is not our bug. Its error still fails a run, unless nothing was received and a kill in the pair came before the reset.
 
 `TestMovesKeepOrderAtANebulaReceiver` failed once in 39 runs of its move by choice, and the message was lost. It then passed about 160 runs, and failed most on overloaded cores, 47 times because the tunnel had not returned in 15 s, and otherwise by loss.
 The return needs 24 probes in a row, each answered within a probe timeout or 50 ms, and one late answer puts it off by 2.5 s.
-With Nebula stopped for 110 ms twice a second it took 6 to 29 s, at b7a7fb0 and on either side of `02aaf23`, and 3 s without. That is the likely cause, and [is mended](bugs/late-answers-put-off-the-return.md). The test is unchanged.
+With Nebula stopped for 110 ms twice a second it took 6 to 29 s, at b7a7fb0 and on either side of `02aaf23`, and 3 s without. That is the likely cause, and [is mended](../bugs/late-answers-put-off-the-return.md). The test is unchanged.
 
 ## Three changes that came with spare paths and backup hops
 
@@ -257,12 +257,12 @@ It also ran each test that passes its symptom to `knownbug.Sometimes`. These bug
 
 | Bug | Now |
 |---|---|
-| [Most paths lossy](bugs/most-paths-lossy.md) | 160 seeds in place of 40, with the same limit for each 40 |
-| [Moves on starved cores](bugs/moves-lose-on-starved-cores.md) | A simulated stall shows it on every seed |
-| [Nebulas that call back](bugs/relayed-nebulas-that-call-back.md) | A new test makes their handshakes cross |
-| [An upgrade on rings](bugs/upgrade-on-rings-loses.md), also [toward Nebula](bugs/upgrade-changes-the-transmit-ring.md) | The release is held to another CPU than its successor |
-| [A few lost at a Nebula relay](bugs/relay-hold-overflows.md), [a few after our relay's pause](bugs/paused-relay-renews-and-loses.md) | Unchanged. They are not traced, and have shown in 1 and 4 runs of 100 |
-| [BBR's crawl](bugs/unexplained-hangs.md) | Unchanged. It shows about once in 76 runs |
+| [Most paths lossy](../bugs/most-paths-lossy.md) | 160 seeds in place of 40, with the same limit for each 40 |
+| [Moves on starved cores](../bugs/moves-lose-on-starved-cores.md) | A simulated stall shows it on every seed |
+| [Nebulas that call back](../bugs/relayed-nebulas-that-call-back.md) | A new test makes their handshakes cross |
+| [An upgrade on rings](../bugs/upgrade-on-rings-loses.md), also [toward Nebula](../bugs/upgrade-changes-the-transmit-ring.md) | The release is held to another CPU than its successor |
+| [A few lost at a Nebula relay](../bugs/relay-hold-overflows.md), [a few after our relay's pause](../bugs/paused-relay-renews-and-loses.md) | Unchanged. They are not traced, and have shown in 1 and 4 runs of 100 |
+| [BBR's crawl](../bugs/unexplained-hangs.md) | Unchanged. It shows about once in 76 runs |
 
 ## Three changes to the firewall's and the plane's tests
 
@@ -270,7 +270,7 @@ A model that wrote none of them put 19 faults into the daemon.
 
 | Change | Is it as strict? |
 |---|---|
-| `f1363fe`: `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway` and `TestAcceptedTellsAServersConnectionsFromItsCalls` replace two tests and three expected failures | They fail if the kernel is not asked, is asked of the wrong port or with no device, or if a call from a listening port passes for accepted. **One case was lost:** a demoted peer that speaks before we do. It is back as `TestADemotedPeerThatSpeaksFirstLosesAnInheritedConnection`, and [found a bug](bugs/refused-packets-each-ask-the-kernel.md) |
+| `f1363fe`: `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway` and `TestAcceptedTellsAServersConnectionsFromItsCalls` replace two tests and three expected failures | They fail if the kernel is not asked, is asked of the wrong port or with no device, or if a call from a listening port passes for accepted. **One case was lost:** a demoted peer that speaks before we do. It is back as `TestADemotedPeerThatSpeaksFirstLosesAnInheritedConnection`, and [found a bug](../bugs/refused-packets-each-ask-the-kernel.md) |
 | `0334c62`: `TestConnectionStaysWithTheGatewayThatItBeganBehind` replaces an expected failure | Yes, for TCP. It fails if a connection moves, or stays with a gateway that refused it or never answered. **The old test's flow was UDP, and that still moves,** as with Nebula. The tests of gateways pass without the check for TCP. The preference for a connection's own gateway had no test, and now has |
 | `b24efac`: `TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped` ends the handshake before it sweeps | It fails if data is swept during the handshake, a sweep too soon or never, or is miscounted. **It was looser in one way:** it never added the tunnel while the index was expected, as the mesh does. Two of its cases now do |
 
@@ -324,7 +324,7 @@ A model that wrote none of them read each against its predecessor. It put in fau
 |---|---|
 | `8cc0b06`: `TestLateRoundsTryEverySearchPortOfANAT` wants 15 ports, where it wanted 16 | **Looser.** The old count failed 13 seeds of 100, but CI's three all try 16, so a search that never tries the last port now passes. It should want the ports that the peer's Hello names |
 | `da7c00c`: `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway` wants two questions in one case of eight | Yes. The verdicts are the same, and the questions are still exact, so one for each packet fails it |
-| `d6218e9`: the test of a withdrawn next hop keeps only its half with Nebula | **Looser,** as the fix that the other half tested [was undone](bugs/withdrawn-hop-loses.md). The README lists the bug. Its expected failure puts no limit on the loss, where the README says 0.2 s, and neither half checks order |
+| `d6218e9`: the test of a withdrawn next hop keeps only its half with Nebula | **Looser,** as the fix that the other half tested [was undone](../bugs/withdrawn-hop-loses.md). The README lists the bug. Its expected failure puts no limit on the loss, where the README says 0.2 s, and neither half checks order |
 | `c08f010`, `87fbdb0`: the other changes to `e2e/links_unnumbered_test.go` | Yes. The backup's steps and limits moved into a helper unchanged, and the rest is new |
 | `92fddf1`: `TestKnownIssuesAndExpectedFailuresMatch` replaces the check that the README names each expected failure | Stricter. The link must be among the known issues. It fails if a row is taken out, and now also if one has no test |
 | `c153712`: `upgradeDuringARenewal` and `lossAsAPathGrowsLonger` return their loss through `lossOf` | Yes. The old tests still fail on one lost datagram, and keep their checks of stalls and of order |
@@ -338,7 +338,7 @@ A model that wrote none of these changes read each against its predecessor. It p
 
 | Change | Is it as strict? |
 |---|---|
-| `3e2fc97`: `TestABlocklistOutlastsItsFoldersMount` replaces `TestAFolderThatIsMountedByHandIsMissed` | Stricter where a daemon has seen the list, as it runs a real one. It drops the first start, where the old test asked that every empty folder be refused. It missed [three faults](bugs/blocklist-behind-broken-folder-link.md), which now have tests |
+| `3e2fc97`: `TestABlocklistOutlastsItsFoldersMount` replaces `TestAFolderThatIsMountedByHandIsMissed` | Stricter where a daemon has seen the list, as it runs a real one. It drops the first start, where the old test asked that every empty folder be refused. It missed [three faults](../bugs/blocklist-behind-broken-folder-link.md), which now have tests |
 | `3e2fc97`: `TestReloadOfABrokenFileChangesNothing` has no blocklist among the changes that must not apply | Yes, for the new promise. The firewall and the MTU still show a partial reload, and `TestARefusedReloadStillRevokes` checks that the list only grows |
 | `21cf85e`: a case in `alerts_test.yml` replaces `TestMissedPushNamesTheHostWithoutTheShorterBlocklist` | **It asks for less:** that no host is named, where the old asked for the right one. It compares all firing alerts, so a wrong name fails it. The case does not check that the new alert ends |
 | `edfcb93`: `TestInitInARestoredDirectoryGivesNoAddressTwice` wants a refusal | Yes. It tries two ways to restore, and wants no certificate written. It missed a copy made of hard links, which is now a third |
@@ -352,7 +352,7 @@ A model that wrote none of these changes read each against its predecessor. It p
 | `1a97fad`: `TestTwoEqualPathsAreNotSaidToBeOneBottleneck` replaces `TestTwoEqualPathsAreTwoBottlenecks` | **Looser.** "1 to 4" passes, which is the widest answer for four flows. It forbids the false "one", but the two paths are still not counted |
 | `1a97fad`: `TestTheFigureOfARecentBurstSaysWhenItWasMeasured` replaces `TestOneLossDoesNotBringBackARecentBurst` | **Looser.** The old figure may now stand for 70 s, if it is dated. The manual says so. The test of an old burst is unchanged |
 | `1a97fad`: `TestDataThatCouldNotBeReportedIsLostOnlyIfItWas` | Stricter for data that arrived. **Looser** for a cut both ways, whose real loss had to count as lost and may now all be unconfirmed. The sum is held to 10%, and another test holds reported loss exactly |
-| `1a97fad`, `94c0bd2`, `18d462f`, `8ab11fb`, `ffaf971`: five expected failures became assertions | Stricter, with the same loads and limits. The one on gateways missed [the restart of a connection's own](bugs/late-gateway-takes-its-flows-back.md) |
+| `1a97fad`, `94c0bd2`, `18d462f`, `8ab11fb`, `ffaf971`: five expected failures became assertions | Stricter, with the same loads and limits. The one on gateways missed [the restart of a connection's own](../bugs/late-gateway-takes-its-flows-back.md) |
 | `94c0bd2`: the table in `cli_test.go` | Yes. It is still compared whole |
 
 ## The gate, a Nebula's tunnels, closes, tails and the peer's record
@@ -394,7 +394,7 @@ These were listed by the model that changed them. The next section has the verdi
 | `TestVerdictOnLightLossOverALongPath` | The same limits, with `lanes.windows: false` at one host. `TestRepairedLossIsShownButNotBlamed` has the default |
 | `TestSlowFlowsLeaveALossyPathAndStayOffIt` | The same limits. It knows flows by their length, so it now leaves out chunks and Acks |
 | `TestTransferResumesInTimeAfterALongerOutage` | Between Laneways its expected failure need not show: one seed of three resumed in time |
-| `TestOnlyOldRepairsThatWouldSwampALegAreGivenUp`, `TestNoPacketOutlivesTheLifetimeOnAPathThatOnlyTrickles` | **Changed by [design](slower-failover.md):** an old stream that advances now lasts until its flow's next packet. `TestANewPacketPassesAStreamsVeryOldOnes`, `TestAStreamEndsOnlyOnceItHasStoppedAdvancing`, `TestASecondRetryPassesAStreamsOldPackets` and `TestTransfersFailOverToMuchSlowerPaths` follow them |
+| `TestOnlyOldRepairsThatWouldSwampALegAreGivenUp`, `TestNoPacketOutlivesTheLifetimeOnAPathThatOnlyTrickles` | **Changed by [design](../slower-failover.md):** an old stream that advances now lasts until its flow's next packet. `TestANewPacketPassesAStreamsVeryOldOnes`, `TestAStreamEndsOnlyOnceItHasStoppedAdvancing`, `TestASecondRetryPassesAStreamsOldPackets` and `TestTransfersFailOverToMuchSlowerPaths` follow them |
 
 ## Windows, striping, relay lanes, NATs and busy hubs
 
@@ -446,9 +446,9 @@ A model that wrote none of these changes read each, and ran the old form where t
 |---|---|---|
 | The two in `sim/stripe_test.go`, and the reload in `TestTuningOneJobOnManyLanes` | Already restored | `TestTransfersKeepToOneLaneWhereStripingGainsNothing` passes 30 seeds |
 | `TestTransferResumesInTimeAfterALongerOutage` | Already restored | As strict. Its bug showed on 30 seeds of 30 |
-| `TestTuningOneJobOnManyLanes` at 10 Mbit/s | **Fails 2 of 30** | The faster path hid [a bug](bugs/slow-full-path-is-not-named.md) |
+| `TestTuningOneJobOnManyLanes` at 10 Mbit/s | **Fails 2 of 30** | The faster path hid [a bug](../bugs/slow-full-path-is-not-named.md) |
 | `TestASeriesIsTakenAsItsDatagramsWouldBe` with 120 seeds | **Fails on 75 and 99** | The same bytes are delivered, but an Ack's ranges differ. With `Acks.Crowded` off, no seed with streams below 240 differs. So GRO changes only where an early Ack falls, which nothing promises. It stays at 60, and **a redraw can fail it** |
-| `TestNebulaThatGoesBackToItsTunnelAtOnceLosesNothing`, `TestEarlyDataOutlivesTheOldTunnelsStragglers` | **Each loses 5 of 15** | Both are among [the cases that the wire leaves undecided](bugs/closed-tunnel-takes-the-top-rank.md#what-is-left), where a drop keeps the order. Not restored |
+| `TestNebulaThatGoesBackToItsTunnelAtOnceLosesNothing`, `TestEarlyDataOutlivesTheOldTunnelsStragglers` | **Each loses 5 of 15** | Both are among [the cases that the wire leaves undecided](../bugs/closed-tunnel-takes-the-top-rank.md#what-is-left), where a drop keeps the order. Not restored |
 | `TestNeitherSideOfASharedPathStarves` at 70% | **`wan/late` has 65%** | A share of speed, and none of the five promises. Not restored |
 | That, and `TestAPathIsFilledWithoutFloodingIt`, on seed 1 alone | **`crowd` drops 9.6%**, against 6. The rest meet today's limits | The same |
 | `TestDownloadThroughANATNeverMissesAPath` | Seeds 1 to 30 pass | It could not fail |
@@ -457,7 +457,7 @@ A model that wrote none of these changes read each, and ran the old form where t
 | The calls to a relay that is down, the 8 look-ups, the narrow dial, the verdict with windows off, and a stream's lifetime | Not run | Each follows a change of design, and guards none of the five promises |
 
 Of the simulated tests that had failed on other seeds, `TestStallsTakeNoMoreNATSessions` and `TestOverloadedServerMovesFewNebulaTunnels` pass 30, the latter once at its very limit.
-`TestOverloadedServerIsNoFault` [fails one](bugs/overload-passes-for-a-faulty-path.md).
+`TestOverloadedServerIsNoFault` [fails one](../bugs/overload-passes-for-a-faulty-path.md).
 
 ## From `f53a75df` to `de8e366b`
 
@@ -474,7 +474,7 @@ The same model read each hunk of the tests that removes a line, but only the sta
 | The limit of 10 MiB on a config, and the directory that `nebulaapi` leaves | Changed by design, and still exact |
 | The rest | They follow signatures, or add cases |
 
-The auditor itself changed `TestLanesDoNotLeaveASoundNextHopForALossyOne`, [for this reason](bugs/lanes-move-for-nothing.md#longer-stalls). No other has checked that.
+The auditor itself changed `TestLanesDoNotLeaveASoundNextHopForALossyOne`, [for this reason](../bugs/lanes-move-for-nothing.md#longer-stalls). No other has checked that.
 
 ## From de8e366b to c63caf53
 
@@ -495,8 +495,8 @@ Three testers, all models, read the hunks that remove a line. None had written a
 
 | Test | What it no longer holds |
 |---|---|
-| `TestNebulaThatLeavesItsRelayLosesNothing`, and the helper `arriveBy` | A first gap now costs 2 ms, which is [the fix](bugs/veth-reorders-beside-rps.md) |
-| `TestARestoreLeavesASpotHostTheTimeToRenew` | Its first input now asserts that the host is forgotten. That case is [open](bugs/lost-ledger-forgets-running-spot-hosts.md) |
+| `TestNebulaThatLeavesItsRelayLosesNothing`, and the helper `arriveBy` | A first gap now costs 2 ms, which is [the fix](../bugs/veth-reorders-beside-rps.md) |
+| `TestARestoreLeavesASpotHostTheTimeToRenew` | Its first input now asserts that the host is forgotten. That case is [open](../bugs/lost-ledger-forgets-running-spot-hosts.md) |
 | `TestAHostThatMissedALighthousesPromotionStillAdmitsIt` | It waits for directions. Admitting at once had let a demoted lighthouse in |
 | `TestVersionOneCertificateLeavesAHostItsIPv6Address` | It covers only one key, by design |
 | `TestNebulaBehindANebulaRelayResumesAfterItsPeerCrashes`, `TestStreamFromNebulaLeavesEachLossyPathInTime` | They were expected failures. The first now asserts once the closes are saved, and the second allows 1 late fault in 50 |

@@ -1,6 +1,6 @@
 # A review of the fleet
 
-A model that wrote none of [the fleet](fleet-authority.md) read all of it against `SECURITY.md`, turned each suspicion into a test, and followed the manual with typing mistakes.
+A model that wrote none of [the fleet](../fleet-authority.md) read all of it against `SECURITY.md`, turned each suspicion into a test, and followed the manual with typing mistakes.
 Each test in the first two tables failed before its fix.
 
 ## Wrong answers after a fault

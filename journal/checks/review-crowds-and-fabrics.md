@@ -48,7 +48,7 @@ and kept `tunnels.drop_inactive` from ever closing the tunnel. And a busy Nebula
 
 ## A second review, of the one manager
 
-Another model read [the one manager](one-manager.md) (a1087f3 and bfffd67), and put `compat`'s rig through 3,000 random walks of faults, loads and pauses.
+Another model read [the one manager](../one-manager.md) (a1087f3 and bfffd67), and put `compat`'s rig through 3,000 random walks of faults, loads and pauses.
 `TestAnyFaultsLeaveAMonitorThatWorks` keeps 600 of them. None had a busy loop, or failed to leave a dead path afterwards. Each defect has a test that failed first.
 
 | Defect | Shown by | Fix |

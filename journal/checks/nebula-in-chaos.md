@@ -1,6 +1,6 @@
 # Why the chaos run failed with Nebula
 
-Follows [the chaos check with no excuses](strict-chaos.md), and amends [probes for Nebula](nebula-probes.md).
+Follows [the chaos check with no excuses](../strict-chaos.md), and amends [probes for Nebula](../nebula-probes.md).
 
 ## The problem
 
@@ -22,7 +22,7 @@ It costs a needless handshake if the first call never arrived and Nebula has not
 
 ## Retries lost in a full queue
 
-TCP to Nebula lost its retries at 0.2, 0.6 and 1.5 s on a path with no fault (42876665). Between Laneway hosts [a tail is repeated](full-queues.md) when a report shows loss. Nebula sends no reports, so now
+TCP to Nebula lost its retries at 0.2, 0.6 and 1.5 s on a path with no fault (42876665). Between Laneway hosts [a tail is repeated](../full-queues.md) when a report shows loss. Nebula sends no reports, so now
 each test takes one overdue tail with it, for 5 s after a test was lost. That needs no timer, and at most doubles the tests. A move for a link that has gone now resends tails too.
 
 | 600 simulated faults under 16 transfers to Nebula | Stalls over 3 s | 90th percentile |

@@ -2,7 +2,7 @@
 
 [The third](closing-check-3.md) succeeds this one.
 
-A model that wrote none of the product listed what the project and its manual promise, wrote [the recorder and checker](strict-chaos.md), and judged the records.
+A model that wrote none of the product listed what the project and its manual promise, wrote [the recorder and checker](../strict-chaos.md), and judged the records.
 
 **Promises 1, 2, 3 and 5 held, and no packet was made up. Promise 4 held for UDP's silences, and for every stall between Laneway hosts. It did not hold without exception:**
 TCP with Nebula stalled for over 3 s 21 times in 30 minutes of path faults, and twice in 30 of host faults. And 22 of 160 sick paths drew some finding.
@@ -104,6 +104,6 @@ An author ran the same checker on `a613272`, on fresh seeds, and wrote this sect
 | TCP stalls over the limit | **19**, all with Nebula, worst 11.6 s | **5**, 2 of them between Laneway hosts |
 | UDP flows still losing after 3 s | **24** | 0 |
 
-The reordering came with a return to the listen port, just as the lab gave a path 40 ms more delay. The hold is by time, so a delay that rises at that moment outlasts it, as [foreseen](stock-order.md#order).
+The reordering came with a return to the listen port, just as the lab gave a path 40 ms more delay. The hold is by time, so a delay that rises at that moment outlasts it, as [foreseen](../stock-order.md#order).
 
 On two dedicated cores, `TestPromisesHoldInChaos/paths` failed 4 runs of 6. In one the recorder fell behind, and the other three were not read. It passes on 32.

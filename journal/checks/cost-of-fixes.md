@@ -1,6 +1,6 @@
 # What the fixes of the testers' finds cost
 
-The fixes in [bugs/](bugs) add a few loads and compares to the packet path: a replay window for each socket, a test of the path for each batch, a look at each packet's fragment bits,
+The fixes in [bugs/](../bugs) add a few loads and compares to the packet path: a replay window for each socket, a test of the path for each batch, a look at each packet's fragment bits,
 and the spell of drops. They were timed together, and none alone. Each bug's file has its cost in behaviour.
 
 b7a7fb0 and e533c97 took turns, five runs each, as plain builds on a 32-vCPU AMD EPYC that ran nothing else but has other tenants. Cells are medians, with the range.

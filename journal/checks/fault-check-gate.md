@@ -1,6 +1,6 @@
 # The promises under faults, with the gate and the peer's record
 
-A model that wrote none of the code checked the [five promises](../docs/promises.md), and that upgrades keep tunnels, against what clients sent and got.
+A model that wrote none of the code checked the [five promises](../../docs/promises.md), and that upgrades keep tunnels, against what clients sent and got.
 The tool was the outside rig's `record-chaos`: nine real daemons with a lighthouse, a relay and three NATs, eight paths, and 50 s of uneven UDP and TCP.
 It judges by the brief, so it also reports what the manual excuses. Two or three jobs shared three cores of a busy machine, so times are loose.
 The first five seeds ran 557f4c2, and the others builds from 6fdf69f on. Streams were not yet offered.
@@ -36,7 +36,7 @@ The stalls between Laneways in 81106 were not traced. In eight more runs of each
 Stalls of over 3 s numbered 160 and 157, and the longest had a Nebula behind a NAT on a dead path. In 509 of them a scratch build checked each seal, and no key used a nonce twice.
 A check by index on the wire gives false alarms: probes, and a second answer to one message 1, repeat an index and a counter with no key in common.
 
-Aimed stories found what drawn ones missed: [three regressions at the gate](gate.md#three-regressions), [one in calling our own relay](bugs/host-does-not-call-its-relay.md), and [echoes that took dead paths](bugs/echoes-take-dead-paths.md).
+Aimed stories found what drawn ones missed: [three regressions at the gate](../gate.md#three-regressions), [one in calling our own relay](../bugs/host-does-not-call-its-relay.md), and [echoes that took dead paths](../bugs/echoes-take-dead-paths.md).
 
 ## Other scripts
 

@@ -61,7 +61,7 @@ Coverage counters show that those at 545a1e5 sealed 12,000 merges and opened 69,
 
 - It reorders its handshake queue, and one pair of Nebulas reordered as it left our relay for a direct path.
 - A Nebula behind a NAT kept to a dead path toward our relay for all 18 s, which is a stated limit.
-- TCP from a Nebula stalled for 20 s while half the paths were narrow. It resembles [a known bug](bugs/shorter-packets-hide-nebulas-narrow-path.md).
+- TCP from a Nebula stalled for 20 s while half the paths were narrow. It resembles [a known bug](../bugs/shorter-packets-hide-nebulas-narrow-path.md).
 - On paths of 4 Mbit/s that a Nebula overloads, TCP stalled for up to 63 s with this build and 20 s with da8302b, in two runs each. With seven paths dead, all traffic stopped for the whole 7.5 s in one run of each.
 - The nonce check flagged 293 datagrams from a Nebula 1.9.5. It had answered one handshake twice, so one index had two keys.
 

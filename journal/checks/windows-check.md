@@ -75,7 +75,7 @@ On and off took turns, on three seeds. These are medians. The first two rows, an
 `files40`, `callers-8k`, `relay60`, `window` and `busy/16/starved` were no worse. Of eleven `random` networks, one run each, three were worse by over 5 points:
 seeds 236088193 (67 / 79%), 236088194 (101 / 109%) and 520040033 (89 / 95%). One was better by 14.
 
-[`experiments/replies`](../experiments/replies/main.go) times answers of 20 kB to 1 MB, and short files. Most medians were level.
+[`experiments/replies`](../../experiments/replies/main.go) times answers of 20 kB to 1 MB, and short files. Most medians were level.
 The exception is 300 clients with answers of 20 kB at 20 ms: 106 ms against 35, and 70 against 40, in two trials of three. On starved cores and a short path they once took 656 ms against 6.
 Windows off had bad trials too, on the short paths, so this needs a quiet machine.
 

@@ -133,7 +133,7 @@ six times a run, once by `laneway upgrade`. No datagram was lost, no nonce recur
 
 ## The second round
 
-The same checks were repeated after [the failover toward Nebula was rewritten](one-manager.md), again by a model that wrote none of it. The code was `a71441e` unless stated, and [one more fix](#after-the-last-fix) followed.
+The same checks were repeated after [the failover toward Nebula was rewritten](../one-manager.md), again by a model that wrote none of it. The code was `a71441e` unless stated, and [one more fix](#after-the-last-fix) followed.
 [The audit](test-audit.md#from-409eaad-to-the-last-fixes) has the changed tests.
 
 **Promises 1, 3 and 5 held. Promise 2 was broken by one datagram, and promise 4 still does not hold.** Crowds and long runs of path faults are better. Runs with every kind of fault are not.
@@ -170,7 +170,7 @@ With seed 242118273, a Nebula server shared its VM with a Laneway lighthouse. Fo
 | A Nebula hub | 7.7, 8.5, 10.1; 42, 54, 42 | 6.9, 6.5, 10.5; 20, 19, 28 |
 | All Nebula | | 4.4, 5.5, 6.7; 4, 5, 6 |
 
-Only the count at a Nebula hub has changed by more than the noise. [The aims](crowds.md) were 1.5 times Nebula's time, and 15 messages. The time is 1.2 to 1.6 times for either hub, and 1.7 to 3.1 with `always`,
+Only the count at a Nebula hub has changed by more than the noise. [The aims](../crowds.md) were 1.5 times Nebula's time, and 15 messages. The time is 1.2 to 1.6 times for either hub, and 1.7 to 3.1 with `always`,
 so each case **misses** it on some VM, and the count too. A second set on the first VM took 6.2, 8.3, 5.4 and 4.3 s, with 10, 15, 15 and 4 messages.
 
 A hub that paused for 3 s was sent 56 probes and tests by each peer, and no tunnel was rebuilt. With 20 silent hosts for each peer, `always` and 15% of a core, the last answer took 5.4 s.

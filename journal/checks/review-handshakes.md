@@ -1,7 +1,7 @@
 # Review of the handshakes, keys and parsers
 
 A model that wrote none of the code read it against the Noise specification (revision 34), our notes on Nebula's wire format and
-its security fixes, and `docs/protocol.md`. It is a reading with tests, not a proof or an outside audit. [SECURITY.md](../SECURITY.md)
+its security fixes, and `docs/protocol.md`. It is a reading with tests, not a proof or an outside audit. [SECURITY.md](../../SECURITY.md)
 has the resulting threat model.
 
 ## Noise and keys

@@ -32,7 +32,7 @@ All but the light run had `--real-clients`. "No outages" is `--faults paths,link
 The waits leave out those after an outage, which reached 9.3 s for TCP between Laneways, 11 s with Nebula and 103 s in the control.
 
 In each miss between Laneways, a flow of 50 datagrams a second still lost 15 to 22% after a fault's first 3 s, and once 42%.
-One from each run was read in the record. Paths that the pair used were overflowing then, as in [an open bug](bugs/lasting-loss-beside-full-queues.md), and one of `laneway0`'s two links was down. That host was an end or the relay.
+One from each run was read in the record. Paths that the pair used were overflowing then, as in [an open bug](../bugs/lasting-loss-beside-full-queues.md), and one of `laneway0`'s two links was down. That host was an end or the relay.
 The fifth check had no such miss when it had enough cores.
 
 **This may be a regression.** To trace it, two of the seeds ran once at `74acca17`. A seed does not repeat the timing, so that proves little, and there was no time to bisect.
@@ -59,12 +59,12 @@ Each run had nine hosts for 90 s, on ten cores that it shared with the scripts b
 |---|---|---|---|
 | `135181fc` | 305176 | Upgrades from da8302b; striped, full | Nothing |
 | | 22353 | Upgrades from `74acca17` | Three TCP segments were lost as a path became 100 ms longer, from senders of both builds |
-| | 471839 | This build; full | TCP between NATs stalled for **3.1 s** with seven paths dead. **Two transfers never ended** after a pause of 18 s, which had [left them timeouts](bugs/slow-after-an-outage.md#a-pause-becomes-a-round-trip) of 34 and 36 s |
+| | 471839 | This build; full | TCP between NATs stalled for **3.1 s** with seven paths dead. **Two transfers never ended** after a pause of 18 s, which had [left them timeouts](../bugs/slow-after-an-outage.md#a-pause-becomes-a-round-trip) of 34 and 36 s |
 | | 65065 | With Nebulas and da8302b | **Stalls of up to 6.0 s, and two tunnels to a Nebula**, as below |
 | `7586610e` | 1014961 | Upgrades from da8302b | Nothing |
 | | 641062 | The same; full | Four TCP segments lost with no drop on the wire. No count of `window_queue` was left to explain them |
 | | 891289 | This build; striped, full | 283 UDP packets "lost with no drop". Their senders were paused, and the wire's queues dropped more than that as they woke, later than the recorder looks |
-| | 238706 | With Nebulas and da8302b | UDP to [a 1.6.1 in a NAT](bugs/nebula-in-a-nat-has-one-path.md) waited for **4.8 and 3.5 s**, beside dead paths and after the NAT had lost its sessions |
+| | 238706 | With Nebulas and da8302b | UDP to [a 1.6.1 in a NAT](../bugs/nebula-in-a-nat-has-one-path.md) waited for **4.8 and 3.5 s**, beside dead paths and after the NAT had lost its sessions |
 | | 697631 | The same, over IPv6; striped | Nothing |
 | | 115148 | Upgrades from `74acca17`; striped, full | Only losses at the sender |
 
@@ -81,12 +81,12 @@ The other 104 ran at both commits, on the recorder's cores: three at a time and 
 
 | Script | `135181fc` | `7586610e` | Kind, and runs made to trace it |
 |---|---|---|---|
-| `check-dead-paths-from-nebula` | **TCP stalled for 3.8 s** | 2.0 s | [Known](bugs/tcp-stalls-with-nebula.md) |
-| `user-hard-nats-get-no-lanes`, which needs 75% | **46%** | **27%** | [Probably short of CPU](relay-capacity.md#the-outside-scripts-77). In turn on busy cores, `74acca17` gave 44, 37 and 42, and `135181fc` 42, 42 and 47. Alone on ten cores, `7586610e` **still failed, with 66**. The fifth check had 77 on an idle machine |
+| `check-dead-paths-from-nebula` | **TCP stalled for 3.8 s** | 2.0 s | [Known](../bugs/tcp-stalls-with-nebula.md) |
+| `user-hard-nats-get-no-lanes`, which needs 75% | **46%** | **27%** | [Probably short of CPU](../relay-capacity.md#the-outside-scripts-77). In turn on busy cores, `74acca17` gave 44, 37 and 42, and `135181fc` 42, 42 and 47. Alone on ten cores, `7586610e` **still failed, with 66**. The fifth check had 77 on an idle machine |
 | `user-downloads-into-a-nat`, which needs 70% | 70% | **56%** | Short of CPU. Alone on ten cores it gave 89 |
 | `check-verdict-loss` | **Says `paths_full`** | **Says `cpu`** | Outdated by repair. It expects 0.3% loss to hold CUBIC to a twentieth of the paths. Alone, they carried 728 Mbit/s of 800, so `paths_full` is right. `74acca17` says the same |
-| `field-pace-holds-fast-nebula-back` | **647 Mbit/s, and Nebula 1,848** | Passed | **New.** That is [the pace's floor](nebula-pace-under-loss.md). One more run each gave 648 for da8302b, 5,423 for `74acca17` and 4,942 for `135181fc`. Why it stayed there once is not traced |
-| `operator-loss-alert-never-fires` | Passed | **`lane_loss` in 129 readings of 130** | **New**, or left over from [its bug](bugs/loss-alert-never-fires.md). The one busy lane showed no loss then, and the tunnel 15%. Not traced |
+| `field-pace-holds-fast-nebula-back` | **647 Mbit/s, and Nebula 1,848** | Passed | **New.** That is [the pace's floor](../nebula-pace-under-loss.md). One more run each gave 648 for da8302b, 5,423 for `74acca17` and 4,942 for `135181fc`. Why it stayed there once is not traced |
+| `operator-loss-alert-never-fires` | Passed | **`lane_loss` in 129 readings of 130** | **New**, or left over from [its bug](../bugs/loss-alert-never-fires.md). The one busy lane showed no loss then, and the tunnel 15%. Not traced |
 | `packets-paused-receiver-of-nebula-too-old` | Passed | **1 of 319,654 lost** | **New.** It was dropped as `late`, not as a replay. Not traced |
 
 ## The fleet and the package

@@ -29,7 +29,7 @@ By the binomial distribution, even the first eight lanes lack routes about once 
 
 A search for lanes' paths that has tried half the pool now also pairs our pool with the peer's ports that it has heard from. One that still finds paths does not count as exhausted.
 In the simulation, 24 lanes were not all up after 15 s on 29 of 30 seeds, and now on none of 150. In the lab the test failed 2 times of 26, and then 0 of 24, which alone proves little.
-The two changes were not measured apart. Starting only once as many routes as the pool has had been tried failed on 4 of 60, as routes in use are never tried. The needless growth was [mended later](lasting-evidence.md).
+The two changes were not measured apart. Starting only once as many routes as the pool has had been tried failed on 4 of 60, as routes in use are never tried. The needless growth was [mended later](../lasting-evidence.md).
 
 ## A fast path was found and not taken
 
@@ -47,13 +47,13 @@ Such a path now keeps its place among those to be proved, and a turn is taken fo
 - **`TestTransfersOnFullPathsOutliveThreeDeadOnes`** left one stream unfinished in 1 run of 76, and in one full run. `ss` showed BBR pacing it at 31 kbit/s on an idle network, with its window open, and it kept that rate for 14 s.
   That matches BBR's model of a policer, which holds for 48 round trips. With no tunnel and no faults, 25 runs did not show it. Letting CUBIC finish such a stream was tried, and [taken out again](test-audit.md#from-2b1805d-to-f58a9f0).
 - The same test of three dead paths stalls for over 3 s when it is short of CPU: in none of 12 runs with 5 copies on 5 cores, 1 of 32 with 8, and 7 of 32 with 13. With
-  [its tails mended](full-queues.md#tails-that-were-never-repeated), it is 1 of 26 with 13.
+  [its tails mended](../full-queues.md#tails-that-were-never-repeated), it is 1 of 26 with 13.
 - `TestOrderAcrossMoves` lost 29 to 67 datagrams in 3 of 60 cases with two labs or so to a core, and in none of 30 at `537169c`. In the one trace with late drops, no repeated tail had passed anything. The cause was not found.
 - Nebula 1.9.5 once sent a recv_error for its live index in `TestNebulaPeerGetsOnePlainTunnel`, while its socket overflowed. It answers a repeated tail so, but that was not traced.
 - With modest load both ways, three paths were killed, then four others, then all but one of those, for 4 s each and 1 s apart. Flows stalled for over 3 s, and up to 4.4, in 3 of 16 runs with four copies on 4 cores (6 of 16 at `2b1805d`),
   and in none of 20 with two copies. With no limit on probes it was 16 of 24, so their budget is not the cause.
 - One chaos run of 48 stalled a new connection between Laneway hosts for 3.2 s. Its first flight met a narrow path, which was left within 0.2 s. We suspect that the tail's copies were used up on that path, and that Linux's cached round trip made the timeout long.
   Four attempts to set that up in the simulation all passed, so nothing was changed.
-- `TestDrillOnThreeMachines` and `TestNebulaLeavesATunnelThatARestartLost` each failed once on a shared machine, where daemons took seconds to start. Both count the restart, which [waits for the kernel's one lock on devices](bugs/drill-pings-from-a-host-that-is-down.md).
+- `TestDrillOnThreeMachines` and `TestNebulaLeavesATunnelThatARestartLost` each failed once on a shared machine, where daemons took seconds to start. Both count the restart, which [waits for the kernel's one lock on devices](../bugs/drill-pings-from-a-host-that-is-down.md).
 - With about 19 labs on 4 cores, `TestUpgradeUnderLoad` failed in 28 cases of 48, by stalls and loss, and `TestARateCapHoldsThroughReloadUpgradeAndRestart` in 10 of 18. With 5 labs they passed 36 of 36 and 14 of 14.
   The cap fell short, to a fifth of its rate. It makes up for only 4 ms of a late wake-up, which would explain that. The upgrade's failures were not traced.

@@ -10,7 +10,7 @@ Models wrote a script for each bug that they found from outside. Another ran the
 | `check-storm` | Tunnels took 6 s, for a limit of 4. In twelve more runs, with outages of 2 to 20 s, they took 0.4 to 1.7 s, and da8302b 0.4 to 2.1. Not traced |
 | `field-throttled-lane-is-kept` | 14 s on a throttled path, for a target of 5 |
 | `user-hard-nats-get-no-lanes` | 72% of the paths, for a limit of 75 |
-| `record-chaos`, seed 689160, twice | In the second run, a Nebula 1.10.3 and a Laneway, both behind random-port NATs, stalled for up to 21 s after a da8302b host restarted. It resembles [a known bug](bugs/relayed-nebula-is-stranded.md), and is not traced |
+| `record-chaos`, seed 689160, twice | In the second run, a Nebula 1.10.3 and a Laneway, both behind random-port NATs, stalled for up to 21 s after a da8302b host restarted. It resembles [a known bug](../bugs/relayed-nebula-is-stranded.md), and is not traced |
 
 ## The rerun after e63b8897
 
@@ -18,7 +18,7 @@ Models ran each script once, on busy cores, at commits from e63b8897 to ba122c89
 
 | Script | Result |
 |---|---|
-| `check-dead-paths-from-nebula` | TCP stalled for 7.5 s: [open](bugs/tcp-stalls-with-nebula.md) |
+| `check-dead-paths-from-nebula` | TCP stalled for 7.5 s: [open](../bugs/tcp-stalls-with-nebula.md) |
 | `user-hard-nats-get-no-lanes` | 60% of the paths, where it wants 75. It misses that rate at 0.2.0 too |
 | `operator-loss-alert-never-fires` | Missed one reading of 132, and then passed four times |
 | `field-pace-holds-fast-nebula-back` | Made no tunnel. The build of Nebula that it needs was not there |

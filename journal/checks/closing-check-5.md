@@ -9,7 +9,7 @@ Promise 4 did not hold as the project's goal words it.** It was missed with Nebu
 
 | Promise | Checked by |
 |---|---|
-| [The five](../docs/promises.md), and that no packet is made up | `lanelab chaos`, and [the outside recorder](windows-check.md#the-checkers), which shares no code with it |
+| [The five](../../docs/promises.md), and that no packet is made up | `lanelab chaos`, and [the outside recorder](windows-check.md#the-checkers), which shares no code with it |
 | They hold with striping, relays, NATs, da8302b peers and upgrades from da8302b | The same. Only the recorder has da8302b |
 | No address is leased twice, no confirmed revocation is lost, no token is overused, and no tunnel drops | Joins and revocations under overlapping faults |
 | A host that was off does not admit a revoked one while a lighthouse answers | The same runs |
@@ -49,8 +49,8 @@ Ten runs of nine hosts for 90 s had 357 faults, 7.7 million packets and 4,241 tr
 | 593461; 263042; 42372 | With da8302b and many upgrades; this build on full paths; this build, striped | Only losses at the sender, as below |
 | 827094; 641902 | With Nebulas too; the second over IPv6 | In the second, TCP from a Nebula stalled for 3.1 s |
 | 87750 | With Nebulas | UDP from a 1.6.1 in a NAT stalled for 3.1 s beside narrow and flapping paths |
-| 769270 | With Nebulas | Up to 19 s with [a Nebula in a NAT](bugs/nebula-in-a-nat-has-one-path.md). Up to 27 s between a 1.9.5 and a da8302b that had been killed, with seven paths dead toward both, and shorter stalls after its upgrade. 18 datagrams from that Nebula were lost with no drop on the wire, and are not traced |
-| 69788 | With Nebulas; striped, full paths | With seven paths dead, **5.0 s at first contact between Laneways**, in which ten calls all met dead paths, and **6.2 s** for a pair [behind NATs](bugs/nat-and-most-paths-dead.md), one a da8302b. 3.6 s from a NAT after its peer's restart, not traced. 5.1 s between a 1.9.5 and a da8302b |
+| 769270 | With Nebulas | Up to 19 s with [a Nebula in a NAT](../bugs/nebula-in-a-nat-has-one-path.md). Up to 27 s between a 1.9.5 and a da8302b that had been killed, with seven paths dead toward both, and shorter stalls after its upgrade. 18 datagrams from that Nebula were lost with no drop on the wire, and are not traced |
+| 69788 | With Nebulas; striped, full paths | With seven paths dead, **5.0 s at first contact between Laneways**, in which ten calls all met dead paths, and **6.2 s** for a pair [behind NATs](../bugs/nat-and-most-paths-dead.md), one a da8302b. 3.6 s from a NAT after its peer's restart, not traced. 5.1 s between a 1.9.5 and a da8302b |
 
 Every run with Nebulas had their backlog out of order at a handshake, as the manual says. The table leaves out TCP's own waits after an outage, such as 23 s between Laneways after one of 18 s.
 
@@ -76,7 +76,7 @@ Until its next restart such a daemon has no state directory that it can write. S
 
 ## Before the last commits
 
-- **`TestPromisesHoldInChaos` failed once in nine runs on five cores** (seed 51095075, 13% late). A relay put a second hop's frames on a path that had been flapping for 3.3 s, for 0.6 s, and a flow lost 13 of 57 datagrams. That is [an open bug](bugs/slow-flows-land-on-a-lossy-path.md), and it has no excuse, so it can fail CI. At the final commit it passed twice, on 4 cores and on 16.
+- **`TestPromisesHoldInChaos` failed once in nine runs on five cores** (seed 51095075, 13% late). A relay put a second hop's frames on a path that had been flapping for 3.3 s, for 0.6 s, and a flow lost 13 of 57 datagrams. That is [an open bug](../bugs/slow-flows-land-on-a-lossy-path.md), and it has no excuse, so it can fail CI. At the final commit it passed twice, on 4 cores and on 16.
 - With UDP overloading paths of 3 Mbit/s, so that queues dropped a quarter of all datagrams, relayed TCP to a da8302b stalled for 67 s, or 39 s striped (recorder's seed 294363). A fleet of da8302b alone stalled twice as often as the first, for up to 33 s. Each ran once.
 
 ## Excuses and loosened limits
@@ -105,8 +105,8 @@ That is the one later change to the daemon. A model that did not write it read i
 
 Seed 422862 had Nebula's backlog out of order at handshakes, TCP's waits of up to 24 s after outages, and these:
 
-- With a 1.10.3 in a NAT, beside lossy, flapping or dead paths, UDP stalled for up to **8.6 s** and TCP for **16.5 s**. That fits [the open bug](bugs/nebula-in-a-nat-has-one-path.md), but is not traced. Its UDP also stalled for 5.8 s after a Laneway's pause of 18 s, with four or five paths dead.
-- **Two transfers to that host never ended**, which none of the ten runs above had. They met that pause, and then the Nebula's swap for da8302b. The pair had a tunnel for the run's last 30 s, and its other transfers resumed. It has since been [traced to TCP's own timeout](bugs/slow-after-an-outage.md#a-pause-becomes-a-round-trip), of 51 and 56 s.
+- With a 1.10.3 in a NAT, beside lossy, flapping or dead paths, UDP stalled for up to **8.6 s** and TCP for **16.5 s**. That fits [the open bug](../bugs/nebula-in-a-nat-has-one-path.md), but is not traced. Its UDP also stalled for 5.8 s after a Laneway's pause of 18 s, with four or five paths dead.
+- **Two transfers to that host never ended**, which none of the ten runs above had. They met that pause, and then the Nebula's swap for da8302b. The pair had a tunnel for the run's last 30 s, and its other transfers resumed. It has since been [traced to TCP's own timeout](../bugs/slow-after-an-outage.md#a-pause-becomes-a-round-trip), of 51 and 56 s.
 - After a 1.9.5's restart, its UDP to a Laneway in a NAT stalled for 4.6 s, and TCP for 12.8 s. The Laneway's handshake was answered in 0.7 s, but Nebula held its packets for its own, which took 3.9 s beside flapping paths.
 
 The review found no defect. The change can only shorten the four tests after a recv_error, to 0.66 s in all, and such an error still ends no tunnel by itself.

@@ -5,7 +5,7 @@
 | Over 90 seeds | Mean | Seeds under 90% | Batches of nine that fail, of 10 |
 |---|---|---|---|
 | da8302b | 86.5% | 41 | 4 |
-| With [the peer's record](peer-records.md) | 86.4% | 41 | 4 |
+| With [the peer's record](../peer-records.md) | 86.4% | 41 | 4 |
 | The same, but the base does not wait for transfers to leave it | 68.4% | 77 | 10 |
 
 So nothing had regressed. Any change that redraws the seeds failed it four times in ten.

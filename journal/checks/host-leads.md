@@ -16,6 +16,6 @@ A model followed these up, on four cores of a shared machine.
 In that run every restarted host had been answered within 3.7 s, so the daemons did start. At the end, the slowest other pair of each kind took 3 to 4.7 s, Nebula's own too, against 0.2 s in the other runs.
 That suggests a stall of the machine or of the lab, but no logs were kept, and the six runs that kept them passed. The cause is not known.
 
-A failure on a busy machine was [traced to a slow restart](bugs/drill-pings-from-a-host-that-is-down.md), but had another symptom.
+A failure on a busy machine was [traced to a slow restart](../bugs/drill-pings-from-a-host-that-is-down.md), but had another symptom.
 
 The drill's last pings have only `--settle` less a second, here 11 s, although the verdict speaks of a minute.

@@ -14,7 +14,7 @@ sudo go run ./cmd/lanelab bench CASE... -b laneway -b multiport=PATH -b stock -b
 | Laneway | Untuned. Under *Throughput* and *Other cases* it is the amd64 release build, which has a faster AES-GCM |
 | Plain | The same from a plain `go build` |
 | 0.1.0 | That release, built likewise. Its faster AES-GCM needs AVX-512 |
-| Multiport | Nebula's unmerged pull request 1813, at 7043baeb, [tuned](../docs/lab.md#bench). It is the fastest public alternative that we know |
+| Multiport | Nebula's unmerged pull request 1813, at 7043baeb, [tuned](../../docs/lab.md#bench). It is the fastest public alternative that we know |
 | Nebula | 1.11.1, tuned |
 | No tunnel | Plain TCP, hashed onto the paths |
 | Ideal | Plain TCP, with each flow given the best path |
@@ -24,7 +24,7 @@ sudo go run ./cmd/lanelab bench CASE... -b laneway -b multiport=PATH -b stock -b
 - TCP is CUBIC unless stated, with the kernel's default buffers.
 - *Capacity* is the paths' summed rate less the headers of full Nebula datagrams. Lanes leave out most inner headers, so full paths can show as 104%.
 - Unless a commit is named, figures are of 0.1.0 or within a few fixes to failover of it, except under *One connection*.
-- [Lane windows](../docs/wan.md#lossy-paths) are on by default, but only *100 Gbit/s*, *One connection* and `main-loss` were measured with them. They fill lossy and long paths better, and take more CPU on full, clean ones.
+- [Lane windows](../../docs/wan.md#lossy-paths) are on by default, but only *100 Gbit/s*, *One connection* and `main-loss` were measured with them. They fill lossy and long paths better, and take more CPU on full, clean ones.
 
 ## 100 Gbit/s
 
@@ -38,7 +38,7 @@ At commit b134de0, on a 32-vCPU Zen 3, over 3 seeds of 3.5 s. The machine is the
 | 1,000 transfers | `flows1000` | 36.5 (32.9–38.0); 1.89 | 32.8 (26.0–34.2); 1.63 |
 | On two cores at each end | `two-core` | 12.9 (12.6–13.2); 3.37 | 13.1 (12.1–14.2); 3.63 |
 
-[The journal](hundred-gigabits.md) shows where the time goes.
+[The journal](../hundred-gigabits.md) shows where the time goes.
 
 ## Throughput
 
@@ -80,11 +80,11 @@ Multiport was timed beside Laneway at 9d50567 only with the whole lab on 6 cores
 
 With 32 vCPUs and AVX-512, Multiport carried 11.4, 27.6, 5.92 and 30.7 Gbit/s in those four cases, where 0.1.0 carried 18.5, 57.4, 12.2 and 23.4.
 
-[The roofline](roofline.md) shows where the time goes, and [tuning](../docs/tuning.md) what a host can change.
+[The roofline](../roofline.md) shows where the time goes, and [tuning](../../docs/tuning.md) what a host can change.
 
 ## Shared fabrics
 
-Many pairs share [one fabric](../docs/lab.md#farms), at commit e79c22a. On 8-vCPU VMs, in percent of the ideal, over 10 seeds, or 20 for `slow-paths`. The trunk is 8 paths of 50 Mbit/s.
+Many pairs share [one fabric](../../docs/lab.md#farms), at commit e79c22a. On 8-vCPU VMs, in percent of the ideal, over 10 seeds, or 20 for `slow-paths`. The trunk is 8 paths of 50 Mbit/s.
 
 | Case | Name | TCP | Laneway | 0.1.0 | Multiport | No tunnel |
 |---|---|---|---|---|---|---|
@@ -124,7 +124,7 @@ On 20 nights of 60 hosts (`night60`), real daemons ended a median of 4% sooner t
 
 ## Realistic networks
 
-These paths are [plain links](../docs/lab.md#plain-and-clean-paths), with jitter, small buckets and datagrams one by one. On 8-vCPU VMs, in percent of capacity, over 3 or 4 seeds.
+These paths are [plain links](../../docs/lab.md#plain-and-clean-paths), with jitter, small buckets and datagrams one by one. On 8-vCPU VMs, in percent of capacity, over 3 or 4 seeds.
 
 | Case | Name | Laneway | Ideal | No tunnel | Multiport |
 |---|---|---|---|---|---|
@@ -135,7 +135,7 @@ These paths are [plain links](../docs/lab.md#plain-and-clean-paths), with jitter
 
 | Case | Name | Laneway |
 |---|---|---|
-| 100 networks [drawn from their seeds](../docs/lab.md#drawn-networks), at e79c22a | `random` | A median of 99.7% of the ideal, a 5th percentile of 66%, and 31% at worst. Ten were over 5% below no tunnel. Most of the worst have policers |
+| 100 networks [drawn from their seeds](../../docs/lab.md#drawn-networks), at e79c22a | `random` | A median of 99.7% of the ideal, a 5th percentile of 66%, and 31% at worst. Ten were over 5% below no tunnel. Most of the worst have policers |
 | 12 others, all with policers, at f8bd571, on 10 cores | `random` | A median of 95% of the ideal (69–115), where 0.1.0 has 77 and no tunnel 77. Three, with 2 or 3 paths each, were over 5% below no tunnel |
 | From no tunnel to 80% of the paths' rate | `cold-plain` | 103 ms (83–124) |
 | Back to 95% after the routes change, at f8bd571 | `reroute` | 0.8 s (0.6–1.0) |
@@ -183,4 +183,4 @@ At commit da1dbfe, on a quiet 32-vCPU Zen 3, over 4 seeds of 3 s. `zipf` is from
 | 64-byte UDP, unshaped, in Mpps | `udp64` | 3.1 (2.8–3.3) | 3.2 (2.8–3.3) | 1.8, 2.5 |
 | To a tuned Nebula, in Gbit/s | `stock-peer` | 1.37 (1.26–1.45) | 1.37 (1.19–1.41) | 1.46, 1.51 |
 
-[Scale](../docs/scale.md) has light traffic, lighthouses and failover in a fleet, and [links](details/figures.md#several-links) has hosts with several links.
+[Scale](../../docs/scale.md) has light traffic, lighthouses and failover in a fleet, and [links](../details/figures.md#several-links) has hosts with several links.

@@ -16,7 +16,7 @@ lanelab bench main main-loss unshaped8 single -b laneway=PATH --seeds 1 --second
 The new build also has f53a75df, which saved CPU, so the last column may hide a cost. No fix was timed by itself.
 
 `main-loss` is slower in every run, and why is not traced. An earlier sitting, at 371ef0e9, gave 17.8 (17.6 to 17.9) against 18.1 (18.1 to 18.3).
-[A gateway's cost](forwarded-flows.md#cost) is from that sitting.
+[A gateway's cost](../forwarded-flows.md#cost) is from that sitting.
 
 ## At 1c395371
 
@@ -59,4 +59,4 @@ The same method, with five runs of each. The fixes to a window's queue, memory, 
 Five runs at eef16a9b, part way, gave `main-loss` 17.8 (16.7–18.0) against 18.1 (18.0–18.1), `unshaped8` 38.5 (34.4–38.9) against 39.1 (37.1–40.5), and the same medians to within 1% for `main` and `single`.
 So `main-loss` costs 1 to 2%. `unshaped8` fell to about 34 in three of these ten runs, each with 12 busy cores for 14, and in none of 74acca17's. That is not traced.
 
-These cases have no relay and no Nebula. [A Nebula's transfers that overflow a path](bugs/tcp-stalls-with-nebula.md) and [a host with little memory](bugs/memory-limit-ends-a-sender.md) were timed in their own files, on shared cores.
+These cases have no relay and no Nebula. [A Nebula's transfers that overflow a path](../bugs/tcp-stalls-with-nebula.md) and [a host with little memory](../bugs/memory-limit-ends-a-sender.md) were timed in their own files, on shared cores.

@@ -1,6 +1,6 @@
 # The commands, timed on small and large inputs
 
-**Problem.** Most commands had been timed only at the sizes of their tests. [One script](../experiments/commands/commands.py) now runs them at any size, in namespaces of its own.
+**Problem.** Most commands had been timed only at the sizes of their tests. [One script](../../experiments/commands/commands.py) now runs them at any size, in namespaces of its own.
 These are seconds, from single runs on 4 cores of a busy Zen 5. Starting the binary takes 0.012.
 
 | With 70 entries; with 30,000 | `-test` | Start | `reload` |
@@ -32,6 +32,6 @@ With any of them, `status` and `doctor` took under 0.03, and a stop with no relo
 **The worst gap was a reload with many routes.** The command gave up after 3 s, and a stop then waited 34 to 39 s for two such reloads.
 Each wanted route was sought among all those installed, and the reverse. They are now indexed by prefix and metric, and `BenchmarkReloadOfManyRoutes` times that. A reload of 30,000 then took 1.7 to 2.0 s, where `-test` alone takes 1.2.
 
-The last row's times do not grow with the fleet, so they are probably waits. They were not traced, nor was the slow join. Commands on a host with many peers are [timed apart](light-peers.md), as are [the roles](roles.md).
+The last row's times do not grow with the fleet, so they are probably waits. They were not traced, nor was the slow join. Commands on a host with many peers are [timed apart](../light-peers.md), as are [the roles](../roles.md).
 
 On a one-core gateway that was saturated by 50,000 flows and short connections, these took, in ms: `status` 74, `flows` 755, `top -c 1` 57, `doctor` 62. `flows` watches for 500.

@@ -1,6 +1,6 @@
 # The round's result, timed
 
-A model timed 7586610, which has the round's last change to the daemon, with [one plan](../experiments/figures). [The page](../docs/performance.md) has only that. [The sitting before](first-windows-timed.md) was of 9ae20f1, and lacked da8302b in three `1v1` cases.
+A model timed 7586610, which has the round's last change to the daemon, with [one plan](../../experiments/figures). [The page](../../docs/performance.md) has only that. [The sitting before](first-windows-timed.md) was of 9ae20f1, and lacked da8302b in three `1v1` cases.
 
 It ran in turn with da8302b on a 32-vCPU Zen 3 VM that ran nothing else. Both were built with the flags and cipher library of `scripts/release`. Cells are the median and range of seeds 1391 to 1393. No trial failed a check, and none was run again.
 
@@ -52,7 +52,7 @@ It ran in turn with da8302b on a 32-vCPU Zen 3 VM that ran nothing else. Both we
 | `rpc-full` | p99 ms | × 1 | 7.5 (5.3–9.2) | 6.7 (5.6–8.0) | **Missed**: × 1.13 |
 
 In `share/100ms/1v1` our own transfer has 97 (94–98)% of an equal share, where 9ae20f1's had 64.
-Not measured here: [the 5th percentiles](worst-networks.md) of `farm` and `random`, and the pace toward a Nebula with offloads.
+Not measured here: [the 5th percentiles](../worst-networks.md) of `farm` and `random`, and the pace toward a Nebula with offloads.
 
 ## One connection
 
@@ -76,7 +76,7 @@ Not measured here: [the 5th percentiles](worst-networks.md) of `farm` and `rando
 | `conns/1/main` | Gbit/s: 17, or 85% of `single` | 8.8 | 10.9 (9.7–12.4) | | Met |
 | `lone-dead` | ms | 300 | 46 (45–52) | | Met |
 
-Not measured: real programs, and BBR on the other networks, which [an earlier sitting](striping-targets.md) has.
+Not measured: real programs, and BBR on the other networks, which [an earlier sitting](../striping-targets.md) has.
 
 ## NATs and relays
 
@@ -118,7 +118,7 @@ In the last row, the column for da8302b holds Nebula's figure. No Xeon was at ha
 |---|---|---|---|
 | `spread-warm` | 86 (84–96) | 99 (97–99) | Now a miss. One of its two low runs was on a quiet host |
 | `shallow` | 89 (81–91) | 90 (88–92) | Now a miss. The ranges overlap |
-| `share/100ms/4v4` | 88 (60–100) | 104 (86–105) | Perhaps the price of [keeping a share of a deep queue](share-of-a-deep-queue.md) |
+| `share/100ms/4v4` | 88 (60–100) | 104 (86–105) | Perhaps the price of [keeping a share of a deep queue](../share-of-a-deep-queue.md) |
 | `share/100ms/8v1` | 97 (70–112) | 107 (98–107) | The same |
 | `share/100ms/late` | 94 (68–104) | 108 (101–122) | The same |
 | `share/20ms/late` | 94 (78–102) | 101 (97–102) | |
@@ -133,7 +133,7 @@ Against da8302b, in turn: `calls` was slower on every seed, and so was `udp64`, 
 
 ## The rival and the baseline
 
-The quiet VM takes only two commits of this repository, so these ran on a 32-vCPU Zen 5, on seeds 104210 to 104212. [The baseline](baseline.md) and the rival are plain builds.
+The quiet VM takes only two commits of this repository, so these ran on a 32-vCPU Zen 5, on seeds 104210 to 104212. [The baseline](../baseline.md) and the rival are plain builds.
 
 | Gbit/s; Gbit/CPU-s | 7586610 | 5efdba6 | The rival |
 |---|---|---|---|
@@ -146,7 +146,7 @@ The worst run of `main-loss` had 69% of capacity, with 15% of its packets overdu
 
 ## Every run
 
-`new` is 7586610, `old` is da8302b, and `multiport` is the rival. [The driver](../experiments/figures/measure.py) names the figures. On the Zen 3, by seed:
+`new` is 7586610, `old` is da8302b, and `multiport` is the rival. [The driver](../../experiments/figures/measure.py) names the figures. On the Zen 3, by seed:
 
 ```
 main|new gbit=18.4,18.6,18.5 cpu=2.98,3.38,3.1|old gbit=18.5,18.6,18.6 cpu=3.06,3.15,3.24

@@ -80,7 +80,7 @@ The cost is that a forged recv_error can cause one needless handshake where a ro
 
 Does the drill hold with that fix? One machine's 480 hosts met too quickly to show the fault, so the same two plans run on 15 machines.
 
-**No, and these were the worst runs.** [The manual](../docs/scale.md#figures) has their figures. Four of these machines were out of CPU, one of them in the site that restarts.
+**No, and these were the worst runs.** [The manual](../../docs/scale.md#figures) has their figures. Four of these machines were out of CPU, one of them in the site that restarts.
 
 | Seed, at 3f0685a1 | Stalls of over 3 s | With an end on that machine | On the other three | Elsewhere |
 |---|---|---|---|---|
@@ -127,7 +127,7 @@ I also expected it to help with seven paths of eight dead. It did not: 181 runs 
 Do 900 hosts hold with those two fixes, and with the later changes to a swamped hub? The stall needs a first contact as slow as only 900 hosts have made it, and 15 machines hide it among their own.
 So the two plans run once more on 30.
 
-**Yes.** At 7586610e both held every promise, with no change to the plans or the checker. [The manual](../docs/scale.md#figures) has their figures.
+**Yes.** At 7586610e both held every promise, with no change to the plans or the checker. [The manual](../../docs/scale.md#figures) has their figures.
 These machines were of a newer kind, and the busiest still had only 7 and 13% to spare. With one stall in each run before, two clean runs do not show that the fixes were the cause. The simulation is the evidence for those.
 
 ## Why daemons started slowly
@@ -140,7 +140,7 @@ Thirty daemons started together on each of those 30 idle machines, with three bu
 | The same, with `noqueue` set before the device is up | 0.23 (0.16–0.42) | 1 MB |
 | da8302b | 0.20 (0.15–0.36) | 1 MB |
 
-So the cause is [leaving the default qdisc alone](bugs/shaper-cannot-be-added.md). The kernel makes one for each of the 256 queues that a TUN device could have, and `pfifo_fast` takes three rings of 4,096 pointers.
+So the cause is [leaving the default qdisc alone](../bugs/shaper-cannot-be-added.md). The kernel makes one for each of the 256 queues that a TUN device could have, and `pfifo_fast` takes three rings of 4,096 pointers.
 It clears them under the lock that all devices share. One daemon pays about 0.08 s on those VMs, and thirty wait for each other. On a Zen 5 VM, twenty took 0.13 s against 0.11.
 My other guess was the threads that a daemon now reserves, and a build without them was no quicker there.
 

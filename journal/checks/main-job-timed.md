@@ -1,6 +1,6 @@
 # The main job at b36cb23, timed in turn with da8302b
 
-Lossy, long and relayed paths gain twofold or more. **Clean `main` may have lost about 5 to 10%**, and `main-policer` is still far from full. [The first has since been traced](clean-lan.md).
+Lossy, long and relayed paths gain twofold or more. **Clean `main` may have lost about 5 to 10%**, and `main-policer` is still far from full. [The first has since been traced](../clean-lan.md).
 
 ## Method
 
