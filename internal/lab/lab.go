@@ -49,6 +49,14 @@ type Options struct {
 	// Leaves, if set, has each host's leaf in a plain fabric. A path is then a spine,
 	// with a queue from each leaf and a queue to each, both of the path's rate.
 	Leaves []int
+	// Sites, if set, gives each pair of sites a trunk of Paths of its own. TrunkPath numbers them.
+	Sites Sites
+	// Apart, if set, are processors on which the paths run in a process of their own.
+	Apart []int
+	// Inline has the router forward on the sender's processor. That is far cheaper in a virtual machine, and can reorder a flow if that is overloaded.
+	Inline bool
+	// Host, if set, describes each of the first Hosts.
+	Host func(index int) HostOptions
 
 	// LargeBuffers lets TCP's buffers grow to 64 MiB for sending and 128 for
 	// receiving, in place of the kernel's 4 and 32.
@@ -98,7 +106,10 @@ func FreshSeed() uint64 { return 1 + rand.Uint64N(1e9) }
 
 func (l *Lab) build() (err error) {
 	o := l.Options
-	l.fabric, err = fabric.New(fabric.Options{Paths: o.Paths, Seed: o.Seed, MTU: o.MTU, FlowCap: o.FlowCap, Split: o.Split, Plain: o.Plain, Leaves: o.Leaves})
+	l.fabric, err = fabric.New(fabric.Options{
+		Paths: o.Paths, Seed: o.Seed, MTU: o.MTU, FlowCap: o.FlowCap, Split: o.Split, Plain: o.Plain,
+		Leaves: o.Leaves, Sites: o.Sites, Apart: o.Apart, Inline: o.Inline,
+	})
 	if err != nil {
 		return err
 	}
@@ -117,8 +128,12 @@ func (l *Lab) build() (err error) {
 	}
 	var hosts errgroup.Group // most of a host's making is waiting for the kernel
 	hosts.SetLimit(16)
-	for range o.Hosts {
-		hosts.Go(l.numberHost(HostOptions{}).build)
+	for i := range o.Hosts {
+		var host HostOptions
+		if o.Host != nil {
+			host = o.Host(i)
+		}
+		hosts.Go(l.numberHost(host).build)
 	}
 	if err := hosts.Wait(); err != nil {
 		return err

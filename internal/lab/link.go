@@ -18,6 +18,8 @@ type LinkOptions struct {
 	// Filtered makes the router drop IPv4 that comes over this link from another
 	// link's address, as a provider does with an uplink.
 	Filtered bool
+	// ReceiveQueues is how many it has in a lab that splits super-packets: at least 2, or 64 if 0.
+	ReceiveQueues int
 }
 
 // Routing is how a host with several links chooses among them.
@@ -110,7 +112,7 @@ func (k *Link) prefixes() []netip.Prefix {
 
 func (k *Link) attach(edge netns.Device) (err error) {
 	h := k.Host
-	if k.port, err = h.lab.fabric.Attach(h.Index, k.Index, edge); err != nil {
+	if k.port, err = h.lab.fabric.Attach(h.Index, k.Index, k.options.ReceiveQueues, edge); err != nil {
 		return err
 	}
 	if k.options.Rate > 0 {

@@ -60,6 +60,9 @@ func (m Machine) At(addr netip.Addr) traffic.Endpoint {
 // Sysctl applies settings of the form "net.ipv4.ip_forward=1".
 func (m Machine) Sysctl(settings ...string) error { return m.ns.Sysctl(settings...) }
 
+// RefuseOverlay makes the overlay unreachable while no daemon runs. Otherwise its packets take the default route.
+func (m Machine) RefuseOverlay() error { return m.ns.Refuse(OverlayNet) }
+
 // SocketDrops returns how many IPv4 datagrams the machine's full UDP sockets have dropped.
 func (m Machine) SocketDrops() (drops uint32, err error) {
 	err = m.Do(func() error {

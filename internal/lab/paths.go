@@ -16,6 +16,8 @@ type (
 	Rate      = fabric.Rate
 	Direction = fabric.Direction
 	Counters  = fabric.Counters
+	Sites     = fabric.Sites
+	Handled   = fabric.Handled
 )
 
 // Forward runs from a host added earlier to one added later. All pairs of hosts
@@ -36,7 +38,7 @@ func (l *Lab) SetPath(path int, d Direction, p Path) error {
 
 // SetPaths replaces the conditions on every path, in both directions.
 func (l *Lab) SetPaths(p Path) error {
-	for path := range l.Options.Paths {
+	for path := range l.fabric.Paths() {
 		if err := l.SetPath(path, Both, p); err != nil {
 			return err
 		}
@@ -54,6 +56,19 @@ func (l *Lab) Blackhole(path int, d Direction, dead bool) error {
 	return l.ChangePath(path, d, func(p *Path) { p.Blackhole = dead })
 }
 
+// TrunkPath returns the lab's number and direction for a path from one site to another.
+// Inside a site it is Forward, which runs from the earlier host to the later.
+func (l *Lab) TrunkPath(from, to, path int) (int, Direction) {
+	d := Forward
+	if from > to {
+		d = Reverse
+	}
+	return fabric.Trunk(from, to)*l.Options.Paths + path, d
+}
+
+// Handled returns what each path's delay line has done since the lab began.
+func (l *Lab) Handled() (map[Direction][]Handled, error) { return l.fabric.Handled() }
+
 // PathOf returns the path of UDP from src to dst, as the router sees them, after
 // any NAT. The way back is hashed separately.
 func (l *Lab) PathOf(src, dst netip.AddrPort) int { return l.fabric.PathOf(unix.IPPROTO_UDP, src, dst) }
@@ -69,7 +84,7 @@ func (l *Lab) Rehash() error { return l.fabric.Rehash() }
 
 // Counters returns each path's totals since the lab began.
 func (l *Lab) Counters(d Direction) ([]Counters, error) {
-	all := make([]Counters, l.Options.Paths)
+	all := make([]Counters, l.fabric.Paths())
 	for path := range all {
 		var err error
 		if all[path], err = l.fabric.Counters(path, d); err != nil {

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -127,6 +128,16 @@ func (p *Process) CPUTime() (time.Duration, error) {
 		return 0, fmt.Errorf("read the CPU clock of process %d: %w", p.Pid(), err)
 	}
 	return time.Duration(ts.Nano()), nil
+}
+
+// CoreWait returns how long the process's threads have been ready to run, and had no processor.
+func (p *Process) CoreWait() (wait time.Duration, err error) {
+	threads, err := procfs.AllThreads(p.Pid())
+	for _, thread := range threads {
+		stat, _ := thread.Schedstat() // zero if the thread has just ended
+		wait += time.Duration(stat.WaitingNanoseconds)
+	}
+	return wait, err
 }
 
 // RSS returns the process's resident memory, in bytes.

@@ -18,9 +18,9 @@ import (
 	"io"
 	"net/netip"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -53,7 +53,15 @@ type Options struct {
 	Plain   bool // Split, and rates apply to each segment
 	// Leaves, if set, has each host's leaf, and makes each path of a plain fabric a spine.
 	Leaves []int
+	// Sites, if set, gives each pair of sites a trunk of Paths of its own.
+	Sites Sites
+	// Apart, if set, are processors for the delay lines alone.
+	Apart  []int
+	Inline bool // as in netns.Wire
 }
+
+// slots returns how many directions all the trunks' paths have.
+func (o Options) slots() int { return 2 * o.Paths * o.Sites.trunks() }
 
 // Fabric is a running router. It is safe for concurrent use.
 type Fabric struct {
@@ -67,21 +75,23 @@ type Fabric struct {
 	rehashing sync.Mutex
 
 	mu      sync.Mutex
-	workers []*worker // each started when first needed
+	lines   delayLines
 	slots   []slot
 	closers []io.Closer
 }
 
 type slot struct {
-	path   Path
-	shaper *shaper
-	line   *line
+	path    Path
+	shaper  *shaper
+	delayed bool // it has a line
 }
 
 // New starts a fabric of perfect paths.
 func New(o Options) (*Fabric, error) {
-	if o.Paths < 1 || o.Paths > MaxPaths {
-		return nil, fmt.Errorf("a fabric has 1 to %d paths, not %d", MaxPaths, o.Paths)
+	o.Sites = cmp.Or(o.Sites, Sites{Count: 1, Hosts: MaxPorts})
+	paths := o.slots() / 2
+	if paths < 1 || paths > MaxPaths {
+		return nil, fmt.Errorf("a fabric has 1 to %d paths, not %d", MaxPaths, paths)
 	}
 	if o.Leaves != nil && !o.Plain {
 		return nil, errors.New("only a plain fabric can have leaves")
@@ -90,16 +100,27 @@ func New(o Options) (*Fabric, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Fabric{options: o, router: router, slots: make([]slot, 2*o.Paths), closers: []io.Closer{router}}
-	f.workers = make([]*worker, max(2, runtime.NumCPU()/2))
+	f := &Fabric{options: o, router: router, slots: make([]slot, 2*paths), closers: []io.Closer{router}}
 	err = cmp.Or(
 		router.Forward(), router.Sysctl("net.ipv4.icmp_errors_use_inbound_ifaddr=1"),
 		netns.Device{NS: router, Name: "lo"}.AddAddrs(routerAddr4, routerAddr6),
 	)
-	if err := cmp.Or(err, f.load()); err != nil {
+	if err = cmp.Or(err, f.load()); err == nil {
+		f.lines, err = f.startLines()
+	}
+	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
+	f.closers = append(f.closers, f.lines)
 	return f, nil
+}
+
+func (f *Fabric) startLines() (delayLines, error) {
+	open := func(slot int) (int, error) { return newTAP(f.router, slot, f.options.MTU, f.stamp) }
+	if len(f.options.Apart) > 0 {
+		return startLineProcess(f.options, open)
+	}
+	return newLineThreads(f.options, max(2, runtime.NumCPU()/2), open), nil
 }
 
 func (f *Fabric) load() (err error) {
@@ -122,14 +143,17 @@ func (f *Fabric) load() (err error) {
 		return err
 	}
 	f.closers = append(f.closers, f.stamp)
-	if f.steer, err = loadProgram("steer", steerProgram(&f.tables, f.options.Paths)); err != nil {
+	if f.steer, err = loadProgram("steer", steerProgram(&f.tables, f.options.Paths, f.options.Sites)); err != nil {
 		return err
 	}
 	f.closers = append(f.closers, f.steer)
 	return nil
 }
 
-// PathOf returns the path that a 5-tuple takes. The way back is hashed separately.
+// Paths returns how many there are, in all trunks.
+func (f *Fabric) Paths() int { return len(f.slots) / 2 }
+
+// PathOf returns the path of its trunk that a 5-tuple takes. The way back is hashed separately.
 func (f *Fabric) PathOf(protocol uint8, src, dst netip.AddrPort) int {
 	return int(reroute(flowHash(f.options.Seed, protocol, src, dst), f.routes.Load()) % uint32(f.options.Paths))
 }
@@ -146,8 +170,8 @@ func (f *Fabric) Rehash() error {
 
 // Change edits the conditions on a path. Packets already on it carry on.
 func (f *Fabric) Change(path int, d Direction, edit func(*Path)) error {
-	if path < 0 || path >= f.options.Paths {
-		return fmt.Errorf("no path %d in a fabric of %d", path, f.options.Paths)
+	if path < 0 || path >= f.Paths() {
+		return fmt.Errorf("no path %d in a fabric of %d", path, f.Paths())
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -187,39 +211,15 @@ func (f *Fabric) apply(i int, p Path) (err error) {
 		}
 		r.Shaper = s.shaper.index
 	}
-	if s.line == nil && (p.needsLine() || f.options.Plain) {
-		if s.line, err = f.startLine(i); err != nil {
+	s.delayed = s.delayed || p.needsLine() || f.options.Plain
+	if s.delayed {
+		if err := f.lines.set(i, p); err != nil {
 			return err
 		}
-	}
-	if s.line != nil {
-		s.line.path.Store(&p)
 		r.Line = uint32(lineBase + i)
 	}
 	s.path = p
 	return f.tables.rules.Put(uint32(i), r)
-}
-
-func (f *Fabric) startLine(slot int) (_ *line, err error) {
-	// Load mostly runs one way, so each direction's lines are dealt out in turn.
-	w := &f.workers[(slot/2+slot%2*f.options.Paths)%len(f.workers)]
-	if *w == nil {
-		var tick time.Duration
-		if f.options.Plain {
-			tick = plainTick
-		}
-		if *w, err = newWorker(tick); err != nil {
-			return nil, err
-		}
-		f.closers = append(f.closers, *w)
-	}
-	tap, err := newTAP(f.router, slot, f.options.MTU, f.stamp)
-	if err != nil {
-		return nil, err
-	}
-	l := newLine(f.options, slot)
-	(*w).add(l, tap)
-	return l, nil
 }
 
 // Counters returns a path's totals in the given directions.
@@ -254,27 +254,39 @@ func (f *Fabric) QueueDrops() (forward, reverse []uint32, err error) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	drops := [2][]uint32{make([]uint32, f.options.Paths), make([]uint32, f.options.Paths)}
+	handled, err := f.lines.handled()
+	if err != nil {
+		return nil, nil, err
+	}
+	drops := [2][]uint32{make([]uint32, f.Paths()), make([]uint32, f.Paths())}
 	for i, s := range f.slots {
 		if s.shaper != nil {
 			drops[i%2][i/2] = byLink[s.shaper.index]
-		} else if s.line != nil {
-			drops[i%2][i/2] = s.line.drops.Load()
+		} else {
+			drops[i%2][i/2] = uint32(handled[i].Dropped)
 		}
 	}
 	return drops[0], drops[1], nil
 }
 
-// Overdue returns the share of frames that left a delay line over a millisecond
-// late, because the machine was too busy.
-func (f *Fabric) Overdue() float64 {
+// Handled returns the totals of each path's delay line, by direction.
+func (f *Fabric) Handled() (map[Direction][]Handled, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	slots, err := f.lines.handled()
+	all := map[Direction][]Handled{}
+	for i, h := range slots {
+		all[Forward<<(i%2)] = append(all[Forward<<(i%2)], h)
+	}
+	return all, err
+}
+
+// Overdue returns the share of frames that were overdue, on all paths.
+func (f *Fabric) Overdue() float64 {
+	all, _ := f.Handled() // lines that have died release nothing
 	var overdue, released uint64
-	for _, s := range f.slots {
-		if s.line != nil {
-			overdue, released = overdue+s.line.overdue.Load(), released+s.line.released.Load()
-		}
+	for _, h := range slices.Concat(all[Forward], all[Reverse]) {
+		overdue, released = overdue+h.Overdue, released+h.Released
 	}
 	return float64(overdue) / float64(max(released, 1))
 }

@@ -18,6 +18,8 @@ const (
 	swapWait = time.Millisecond
 	// A frame is overdue if it leaves this long after it should.
 	overdueAfter = time.Millisecond
+	// One that leaves this long after shows that the line cannot keep up.
+	behindAfter = 5 * time.Millisecond
 	// lateQueue follows the classes' queues, and has the packets that are held back.
 	lateQueue = classes
 )
@@ -29,6 +31,7 @@ type line struct {
 	path              atomic.Pointer[Path]
 	drops             atomic.Uint32 // by the bottleneck
 	released, overdue atomic.Uint64 // frames, and those of them that this process was too slow for
+	behind            atomic.Uint64 // those that it was far too slow for
 
 	random     *rand.Rand
 	bottleneck *bottleneck   // nil unless the fabric is plain
@@ -200,11 +203,19 @@ func (l *line) release(now mono.Time, write func([]byte)) mono.Time {
 			markCongested(frame[frameOverhead:])
 		}
 		write(frame)
-		if l.released.Add(1); now.Sub(max(r.due, l.lastDue[c])) > overdueAfter {
-			l.overdue.Add(1)
-		}
+		l.countRelease(now.Sub(max(r.due, l.lastDue[c])))
 		l.lastDue[c] = max(r.due, l.lastDue[c])
 		l.letGo(r.frame)
+	}
+}
+
+func (l *line) countRelease(late time.Duration) {
+	l.released.Add(1)
+	if late > overdueAfter {
+		l.overdue.Add(1)
+	}
+	if late > behindAfter {
+		l.behind.Add(1)
 	}
 }
 

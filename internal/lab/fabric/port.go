@@ -23,13 +23,17 @@ type Port struct {
 func (f *Fabric) Ports() (router *netns.NS, firstIndex uint32) { return f.router, portBase }
 
 // Attach makes the device edge, wired to the router, as a link of a host.
-func (f *Fabric) Attach(host, link int, edge netns.Device) (*Port, error) {
+// If super-packets are split, it receives on so many queues, or on 64 if that is 0.
+func (f *Fabric) Attach(host, link, queues int, edge netns.Device) (*Port, error) {
 	if host >= MaxPorts || link >= MaxLinks {
 		return nil, fmt.Errorf("a fabric has room for %d hosts of %d links", MaxPorts, MaxLinks)
 	}
 	number := host*MaxLinks + link
 	p := &Port{Router: netns.Device{NS: f.router, Name: fmt.Sprint("port", number)}, Edge: edge, fabric: f, number: uint32(number)}
-	wire := netns.Wire{A: p.Router, B: edge, IndexA: portBase + number, MTU: f.options.MTU, Split: f.options.Split || f.options.Plain}
+	wire := netns.Wire{
+		A: p.Router, B: edge, IndexA: portBase + number, MTU: f.options.MTU,
+		Split: f.options.Split || f.options.Plain, SplitQueues: queues, Inline: f.options.Inline,
+	}
 	if f.options.FlowCap > 0 {
 		wire.Queues, wire.Qdisc = capBuckets, func(attrs netlink.QdiscAttrs) netlink.Qdisc {
 			return tokenBucket(attrs, f.options.FlowCap, defaultQueue, f.options.MTU)

@@ -56,7 +56,7 @@ type tables struct {
 // steerProgram runs as a packet leaves by a port. The router has forwarded it by
 // then, which releases the sender's socket buffer as a real wire would. A packet
 // redirected to a shaper or a line is forwarded again, and comes back here.
-func steerProgram(t *tables, paths int) asm.Instructions {
+func steerProgram(t *tables, paths int, sites Sites) asm.Instructions {
 	const (
 		slot, key, arrival = -4, -8, -16
 
@@ -91,8 +91,11 @@ func steerProgram(t *tables, paths int) asm.Instructions {
 			asm.LoadMem(asm.R1, asm.R0, 0, asm.Word), asm.LoadMem(asm.R0, skb, skbHash, asm.Word), asm.JEq.Imm(asm.R1, 0, "path"),
 			asm.LSh.Imm(asm.R1, 32), asm.Or.Reg(asm.R0, asm.R1), asm.LoadImm(asm.R2, multiplier, asm.DWord), asm.Mul.Reg(asm.R0, asm.R2),
 			asm.Mov.Reg(asm.R1, asm.R0), asm.RSh.Imm(asm.R1, 32), asm.Xor.Reg(asm.R0, asm.R1), asm.Mul.Reg(asm.R0, asm.R2), asm.RSh.Imm(asm.R0, 32),
-			asm.Mod.Imm(asm.R0, int32(paths)).WithSymbol("path"), asm.LSh.Imm(asm.R0, 1),
-			asm.LoadMem(asm.R1, skb, skbIndex, asm.Word), asm.JLE.Reg(from, asm.R1, "slot"), asm.Add.Imm(asm.R0, 1),
+			asm.Mod.Imm(asm.R0, int32(paths)).WithSymbol("path"),
+		),
+		sites.addTrunk(skb, from, paths),
+		ins(
+			asm.LSh.Imm(asm.R0, 1), asm.LoadMem(asm.R1, skb, skbIndex, asm.Word), asm.JLE.Reg(from, asm.R1, "slot"), asm.Add.Imm(asm.R0, 1),
 			asm.StoreMem(asm.RFP, slot, asm.R0, asm.Word).WithSymbol("slot"),
 		),
 		lookup(t.rules, slot, "drop"), ins(asm.Mov.Reg(rules, asm.R0)),

@@ -3,27 +3,19 @@
 package fileserver
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"time"
 
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
-	"laneway/internal/nldump"
 )
-
-// fileName is the one file that is served.
-const fileName = "scene.cache"
 
 // Trial is one server, and clients that all read the same file at once.
 type Trial struct {
@@ -52,12 +44,8 @@ func (r Trial) Run(ctx context.Context, t lab.TB) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	want, share := make([]byte, r.Size), filepath.Join(l.Dir, "frames")
-	_, _ = rand.Read(want) // it never fails
-	if err := errors.Join(os.Mkdir(share, 0o755), os.WriteFile(filepath.Join(share, fileName), want, 0o644)); err != nil {
-		return Result{}, err
-	}
-	if err := r.serve(ctx, server, addr, l.Dir); err != nil {
+	share, err := r.Serve(ctx, server, addr, l.Dir, r.Size, lab.Limits{})
+	if err != nil {
 		return Result{}, err
 	}
 	dirs := make([]string, len(clients))
@@ -78,10 +66,7 @@ func (r Trial) Run(ctx context.Context, t lab.TB) (Result, error) {
 	var copies errgroup.Group
 	start, done := time.Now(), make(chan error, 1)
 	for i, h := range clients {
-		copies.Go(func() error {
-			_, err := h.Run(ctx, "sh", shellArgs(dirs[i], addr, r.fetch)...)
-			return err
-		})
+		copies.Go(func() error { return share.Fetch(ctx, h, dirs[i]) })
 	}
 	go func() { done <- copies.Wait() }()
 	paths, err := r.watchPaths(l, done)
@@ -90,8 +75,8 @@ func (r Trial) Run(ctx context.Context, t lab.TB) (Result, error) {
 	}
 	result := Result{Mbit: float64(8*r.Size*r.Clients) / 1e6 / time.Since(start).Seconds(), Paths: paths}
 	for _, dir := range dirs {
-		if got, err := os.ReadFile(filepath.Join(dir, fileName)); err != nil || !bytes.Equal(got, want) {
-			return result, errors.Join(fmt.Errorf("the copy in %s differs", dir), err)
+		if err := share.Check(dir); err != nil {
+			return result, err
 		}
 	}
 	return result, nil
@@ -116,41 +101,11 @@ func (r Trial) connect(ctx context.Context, clients []*lab.Host, server *lab.Hos
 				return addr, errors.Join(fmt.Errorf("the server does not answer %s", h.Name), err)
 			}
 		}
-		if err := h.Do(r.setCongestion); err != nil {
+		if err := SetCongestion(h, r.Congestion); err != nil {
 			return addr, fmt.Errorf("choose %s on %s: %w", r.Congestion, h.Name, err)
 		}
 	}
 	return addr, nil
-}
-
-// setCongestion works by route, since a namespace's default can only be one of
-// the algorithms that the whole machine allows to ordinary users.
-func (r Trial) setCongestion() error {
-	routes, err := nldump.Whole(func() ([]netlink.Route, error) { return netlink.RouteList(nil, netlink.FAMILY_V4) })
-	for _, route := range routes {
-		route.Congctl = r.Congestion
-		err = errors.Join(err, netlink.RouteReplace(&route))
-	}
-	return err
-}
-
-// serve starts the server and waits until it listens. Its own PID and mount
-// namespaces take its children and mounts away with it.
-func (r Trial) serve(ctx context.Context, h *lab.Host, addr netip.Addr, dir string) error {
-	var log bytes.Buffer
-	cmd := exec.Command("unshare", append([]string{"--mount", "--pid", "--kill-child", "sh"}, shellArgs(dir, addr, r.server)...)...)
-	cmd.Stderr = &log
-	p, err := h.Spawn(cmd, lab.Limits{})
-	if err != nil {
-		return err
-	}
-	for ; p.Running() && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-		if conn, err := h.Dial(ctx, netip.AddrPortFrom(addr, r.port)); err == nil {
-			return conn.Close()
-		}
-	}
-	p.Kill()
-	return fmt.Errorf("the server never listened (has scripts/unpack-file-servers run?): %w\n%s", p.Wait(), &log)
 }
 
 // watchPaths counts, until done, the paths that each carry a sixteenth or more of the data to the clients.

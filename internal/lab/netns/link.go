@@ -33,22 +33,24 @@ type Wire struct {
 	IndexA int // A's interface index; 0 lets the kernel choose
 	MTU    int
 	// Split cuts super-packets into segments as they leave A. B rejoins them by
-	// GRO, on one of several receive queues, as a network card does.
-	Split bool
+	// GRO, on one of its receive queues, as a network card does.
+	Split       bool
+	SplitQueues int // 64 if 0
+	// Inline has A receive on the processor that sent, which saves an interrupt for each packet.
+	// An overloaded processor can then be overtaken, so a flow is rarely reordered.
+	Inline bool
 	// Queues, if set, spreads the flows that leave A by hash, each queue with its own Qdisc.
 	Queues int
 	Qdisc  func(netlink.QdiscAttrs) netlink.Qdisc
 }
 
-const splitQueues = 64
-
-// Connect makes the pair and brings it up. Neither end reorders a flow.
+// Connect makes the pair and brings it up. Neither end reorders a flow, unless it is Inline.
 func (w Wire) Connect() error {
 	attrs := netlink.NewLinkAttrs()
 	attrs.Name, attrs.Index, attrs.MTU, attrs.HardwareAddr = w.A.Name, w.IndexA, w.MTU, mac
 	if w.Split && w.Queues == 0 {
 		// GRO's ring holds only a few super-packets' worth, so the rest need somewhere to wait.
-		w.Queues, w.Qdisc = splitQueues, func(attrs netlink.QdiscAttrs) netlink.Qdisc {
+		w.Queues, w.Qdisc = cmp.Or(w.SplitQueues, 64), func(attrs netlink.QdiscAttrs) netlink.Qdisc {
 			return &netlink.GenericQdisc{QdiscAttrs: attrs, QdiscType: "pfifo"}
 		}
 		attrs.TxQLen = 8192
@@ -63,8 +65,13 @@ func (w Wire) Connect() error {
 	if err := w.A.NS.Do(func() error { return netlink.LinkAdd(veth) }); err != nil {
 		return fmt.Errorf("make veth %s: %w", w.A.Name, err)
 	}
-	if err := cmp.Or(w.A.Do(w.addQueues), w.A.Up(), w.B.Up(), w.A.ReceiveOn(CPUs())); err != nil {
+	if err := cmp.Or(w.A.Do(w.addQueues), w.A.Up(), w.B.Up()); err != nil {
 		return err
+	}
+	if !w.Inline {
+		if err := w.A.ReceiveOn(CPUs()); err != nil {
+			return err
+		}
 	}
 	if w.Split {
 		return cmp.Or(w.A.Do(segment), w.B.Do(rejoin))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"unsafe"
@@ -32,8 +33,14 @@ func (d Device) ReceiveOn(cpus []int) error {
 			return fmt.Errorf("mount sysfs: %w", err)
 		}
 		defer unix.Close(root)
-		path := fmt.Sprintf("/proc/self/fd/%d/class/net/%s/queues/rx-0/rps_cpus", root, d.Name)
-		return os.WriteFile(path, []byte(CPUMask(cpus)), 0)
+		queues, err := filepath.Glob(fmt.Sprintf("/proc/self/fd/%d/class/net/%s/queues/rx-*/rps_cpus", root, d.Name))
+		if len(queues) == 0 {
+			return errors.Join(errors.New("the kernel has no RPS"), err)
+		}
+		for _, path := range queues {
+			err = errors.Join(err, os.WriteFile(path, []byte(CPUMask(cpus)), 0))
+		}
+		return err
 	})
 }
 

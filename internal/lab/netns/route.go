@@ -3,6 +3,7 @@ package netns
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 
@@ -124,6 +125,13 @@ func (ns *NS) RouteBySource(table int, addrs ...netip.Addr) error {
 func (ns *NS) Discard(addr netip.Addr) error {
 	return ns.Do(func() error {
 		return netlink.RouteReplace(&netlink.Route{Dst: ipNet(Single(addr)), Type: unix.RTN_BLACKHOLE})
+	})
+}
+
+// Refuse makes a prefix unreachable for as long as no other route leads to it.
+func (ns *NS) Refuse(p netip.Prefix) error {
+	return ns.Do(func() error {
+		return netlink.RouteAdd(&netlink.Route{Dst: ipNet(p), Type: unix.RTN_UNREACHABLE, Priority: math.MaxInt32})
 	})
 }
 

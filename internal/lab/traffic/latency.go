@@ -38,7 +38,7 @@ func Latency(ctx context.Context, client Endpoint, server netip.AddrPort, o Late
 	defer stop()
 	alive, abandon := withGrace(asking, o.Grace)
 	defer abandon()
-	c, err := client.ask(alive, server, request{Echo: true})
+	c, err := client.ask(alive, server, request{Kind: echo})
 	if err != nil {
 		return nil, fmt.Errorf("measure latency: %w", err)
 	}

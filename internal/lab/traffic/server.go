@@ -13,12 +13,23 @@ import (
 
 // request opens every connection to a Server.
 type request struct {
-	Echo bool
+	Kind requestKind
 	Seed uint64
 	Size int64
 }
 
-// Server answers Pull, Zipf and Latency.
+type requestKind uint8
+
+const (
+	pull requestKind = iota
+	echo
+	// These belong to a Session, and may follow each other.
+	get
+	put
+	tell
+)
+
+// Server answers Pull, Zipf, Latency and a Session.
 type Server struct {
 	Addr netip.AddrPort
 
@@ -62,12 +73,19 @@ func answer(ctx context.Context, c *net.TCPConn) {
 	if binary.Read(c, binary.BigEndian, &req) != nil {
 		return
 	}
-	if req.Echo {
+	switch req.Kind {
+	case echo:
 		_, _ = io.Copy(c, c)
-	} else if s, err := detach(c); err == nil {
-		defer s.close()
-		defer s.interruptOn(ctx)()
-		_, _ = sendStream(ctx, s, req.Seed, req.Size, 0)
+	case pull:
+		if s, err := detach(c); err == nil {
+			defer s.close()
+			defer s.interruptOn(ctx)()
+			_, _ = sendStream(ctx, s, req.Seed, req.Size, 0)
+		}
+	default:
+		for answerSession(c, req) == nil && binary.Read(c, binary.BigEndian, &req) == nil {
+			continue
+		}
 	}
 }
 
