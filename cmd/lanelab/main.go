@@ -35,6 +35,6 @@ daemons on them. It needs root, touches no real interface, and leaves nothing be
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newDemoCommand(), newBenchCommand(), newChaosCommand(), newStormCommand(), newCrowdCommand(), newDrillCommand())
+	root.AddCommand(newDemoCommand(), newBenchCommand(), newChaosCommand(), newStormCommand(), newCrowdCommand(), newDrillCommand(), newNightCommand())
 	return root
 }

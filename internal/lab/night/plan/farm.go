@@ -29,7 +29,7 @@ type Farm struct {
 	// RoundTrips are dealt in turn to the pairs of sites: 0 and 1, 0 and 2, 1 and 2, 0 and 3, and so on.
 	RoundTrips []time.Duration `json:"round_trips"`
 
-	// LocalRate, if set, makes hosts use their own site's filers too, over Paths of this rate with queues of LocalQueue.
+	// LocalRate, if set, makes hosts pull scenes from their own site's filers too, over Paths of this rate with queues of LocalQueue.
 	LocalRate  float64       `json:"local_rate"`
 	LocalQueue time.Duration `json:"local_queue"`
 

@@ -15,7 +15,7 @@ const (
 	Start Phase = "start"
 	// Scenes has each pull files from its filers. Scenes differ in size, and their files are drawn by Zipf from one catalogue.
 	Scenes Phase = "scenes"
-	// Frames has each write two frames to each of its filers.
+	// Frames has each write two frames to each of its filers in other sites.
 	Frames Phase = "frames"
 	// Caches has each filer pull eight large files from its counterpart in each other site.
 	Caches Phase = "caches"
@@ -53,6 +53,9 @@ func (f Farm) Jobs(phase Phase) (jobs []Job) {
 	random := rand.New(rand.NewPCG(f.Seed, uint64(phase[2])))
 	scenes := newCatalogue(random, f.carries(Trunk{0, 1}))
 	for _, t := range f.Trunks() {
+		if t.From == t.To && (phase == Frames || phase == Caches) {
+			continue
+		}
 		bytes := f.carries(t) * popularity(t.From)
 		if phase == Caches {
 			jobs = append(jobs, f.caches(t, bytes/2)...)
@@ -82,9 +85,6 @@ func (f Farm) carries(t Trunk) float64 { return f.Capacity(t) / 8 * Payload * f.
 func popularity(site int) float64 { return [...]float64{1, 0.6, 0.35}[min(site, 2)] }
 
 func (f Farm) caches(t Trunk, bytes float64) (jobs []Job) {
-	if t.From == t.To {
-		return nil
-	}
 	for rank := range f.Filers {
 		j := Job{Client: f.Host(t.To, Filer, rank), Filer: f.Host(t.From, Filer, rank)}
 		for _, part := range []float64{0.3, 0.2, 0.15, 0.1, 0.1, 0.05, 0.05, 0.05} {
