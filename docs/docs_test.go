@@ -20,8 +20,6 @@ var (
 	heading  = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	unsluggy = regexp.MustCompile(`[^\pL\pN _-]`)
 	testName = regexp.MustCompile(`\b(?:Test|Fuzz|Benchmark)[A-Z]\w*`)
-	knownBug = regexp.MustCompile(`knownbug\.\w+\(\w+, "([\w.-]+)"`)
-	bugLink  = regexp.MustCompile(`\(journal/bugs/([\w.-]+)\.md`)
 	testFunc = regexp.MustCompile(`(?m)^func (\w+)\(`)
 )
 
@@ -89,27 +87,6 @@ func TestNamedTestsExist(t *testing.T) {
 			if !exists[test] {
 				t.Errorf("%s names %s, which no test file has", name, test)
 			}
-		}
-	}
-}
-
-func TestKnownIssuesAndExpectedFailuresMatch(t *testing.T) {
-	_, issues, _ := strings.Cut(read(t, ".md")["README.md"], "\n## Known issues\n")
-	tested := map[string]bool{}
-	for _, m := range bugLink.FindAllStringSubmatch(issues, -1) {
-		tested[m[1]] = false
-	}
-	for name, code := range read(t, "_test.go") {
-		for _, m := range knownBug.FindAllStringSubmatch(code, -1) {
-			if _, listed := tested[m[1]]; !listed {
-				t.Errorf("%s expects the bug %s, to which the README's known issues do not link", name, m[1])
-			}
-			tested[m[1]] = true
-		}
-	}
-	for bug, ok := range tested {
-		if !ok {
-			t.Errorf("the README's known issues link to the bug %s, which no test passes to knownbug", bug)
 		}
 	}
 }

@@ -17,7 +17,7 @@ type reporter interface {
 func Always(t reporter, bug string, symptom error) {
 	t.Helper()
 	if symptom == nil {
-		t.Errorf("known bug %s did not show. If it is fixed, require that here, and take it out of the README's known issues", bug)
+		t.Errorf("known bug %s did not show. If it is fixed, require that here, and delete its status line in journal/bugs", bug)
 		return
 	}
 	Sometimes(t, bug, symptom)

@@ -1,5 +1,7 @@
 # A blocklist behind a broken link to a folder was dropped in silence
 
+> **Open: someone is let in.** With no state directory, a host misses a blocklist in a folder that is not mounted. Put that in `/etc/fstab`.
+
 Found by a tester, which is a model. Scripts: `guards-blocklist-behind-broken-folder-link`.
 
 ## How it showed

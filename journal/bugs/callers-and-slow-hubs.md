@@ -1,5 +1,7 @@
 # A caller sent too little for dead paths, and too much for a slow hub
 
+> **Open: flows take over 3 s to resume.** First contact is slow with most paths dead.
+
 **Found by** earlier runs of [crowds](../crowds.md) (K21, K28), and a tester (a model), whose 300 callers sent a slow Nebula hub 31 handshake messages each where Nebulas sent 4.
 
 **Cause.** A slow peer is as silent as a dead path. Copies from other ports pass dead paths, but each is more work for a slow Nebula. So a caller whose lighthouse answers, and who knows of no dead path, tries one more port at each retry.

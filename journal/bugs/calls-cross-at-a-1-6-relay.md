@@ -1,5 +1,7 @@
 # Partly open: two calls that cross at a Nebula 1.6.1 relay make no tunnel
 
+> **Open: traffic stays down.** A Nebula gets no tunnel if our call just follows its own at a 1.6.1 relay that is slow or far from us. Restart that Nebula.
+
 **Found by** the `vrelays3` tester, a model. Promise N1. Nebulas alone do the same, and so does b7a7fb0.
 
 **How it showed.** A Laneway and a Nebula of 1.9.5 to 1.11.1 called each other within a round trip, through a 1.6.1 relay. They had no tunnel in 35 s, and the Nebula logged `Existing relay mismatch`.

@@ -1,5 +1,7 @@
 # Two machines with one certificate went unreported
 
+> **Open: status misleads.** Status can miss a relayed Nebula's clone.
+
 **Found by** a model that tried the product as a new user. Script: `field-clone-goes-unreported`. An autoscaling group with one user-data file does this.
 
 **How it showed.** Each machine lost 51 to 55% of its pings, and the tunnel was made 15 times in 30 s. All three hosts said "No problems". Nebula is as silent.

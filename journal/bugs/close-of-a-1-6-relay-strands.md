@@ -1,5 +1,7 @@
 # Open: closing the tunnel to a Nebula 1.6.1 relay strands its later Nebulas
 
+> **Open: traffic stays down.** `laneway close` of a 1.6.1 relay cuts its Nebulas off for 20 s.
+
 **Found by** a tester, a model. Promise N1.
 
 **How it shows.** After `laneway close` of such a relay, relayed Nebulas of 1.9.5 and 1.11.1 are cut off for 17 to 20 s, in 5 runs of 5. They log `Existing relay mismatch`.

@@ -1,5 +1,7 @@
 # Partly open: stragglers on a tunnel that we had closed were delivered, and muted the live one
 
+> **Open: packets are reordered or lost.** A Nebula that briefly returns to its old tunnel loses what it sent there. If the network reorders just then, a few packets can be out of order.
+
 **Found by** simulation (K2), and repeated by the `record` tester, a model. Script: `record-k2-stall-across-renewal`. Promise B2.
 
 **How it showed.** The path from Nebula stalled for 4.5 s while the tunnel was renewed. Up to 181 datagrams were then delivered out of order, and the

@@ -1,5 +1,7 @@
 # With most paths lossy, a slow flow stays on one (in part open)
 
+> **Open: flows take over 3 s to resume.** A lossy path is left late if six of eight are lossy. Take a faulty link down.
+
 **Found by** the `record4` tester, a model: `record4-lossy-path-is-never-left`. Promise B4. Release b7a7fb0 has it too.
 
 **How it shows.** Two Laneways send each other 50 datagrams a second. Six paths of eight lose 30%, and are drawn again every 15 s. At times a flow loses 30% for the whole fault.

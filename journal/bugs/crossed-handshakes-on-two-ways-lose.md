@@ -1,5 +1,7 @@
 # Open: handshakes that cross by two relays lose a Nebula's data for a round trip or more
 
+> **Open: packets are reordered or lost.** If a Nebula renews just as we do, and the handshakes take two relays or paths, its packets can be dropped for one to three round trips.
+
 **Found by** `audit-chaos --seed 77015 --older released`, run by a developer, a model. Promise C4.
 
 **How it showed.** We and a relayed 1.9.5 renewed within 0.4 s, at a round trip of 580 ms. We dropped 4,171 of its packets as `no_epoch`, for 1.9 s.

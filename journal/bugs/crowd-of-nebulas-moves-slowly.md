@@ -1,5 +1,7 @@
 # Partly open: a small hub moves hundreds of Nebula tunnels slowly
 
+> **Open: flows take over 3 s to resume.** A crowd of Nebulas is slow to get past many dead paths.
+
 **Found by** [the drill](../../docs/scale.md) of 900 hosts (K27).
 
 **How it shows.** In the simulation, 450 Nebulas each send a hub four datagrams a second, and three paths of eight die. If the hub's machine carries 10,000 datagrams a second, 94 flows stall for over 3 s. With no such limit all resume within 2 s.

@@ -1,5 +1,7 @@
 # A lighthouse listed a dead host as well
 
+> **Open: status misleads.** Status can miss a dead host that was idle and sent no update.
+
 **Found by** a model that tried the product as a new user. Three minutes after a host lost power, its lighthouse showed a round trip of 0.03 ms, `silent: false` and "No problems".
 
 **Cause.** A tunnel is tested when something that we sent brings nothing back. A lighthouse only answers, so it never sent anything. The entry stayed until someone asked for that host, or its certificate ended.

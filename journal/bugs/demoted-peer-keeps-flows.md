@@ -1,5 +1,7 @@
 # A peer that lost its group kept its connections
 
+> **Open: someone is let in.** With no conntrack, a peer that loses its group can keep an idle connection from Nebula's or 0.2.0's time. Blocklist it.
+
 **Found by** the `guards` tester, a model. Script: `guards-demoted-peer-keeps-flows`. Promise S4.
 
 **How it showed.** Inbound `tcp 2222 group: admin`, with the usual `outbound: any`. The peer was renewed without the group. New

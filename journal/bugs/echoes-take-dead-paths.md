@@ -1,5 +1,7 @@
 # Both ends had found a path, and neither moved
 
+> **Open: flows take over 3 s to resume.** With most paths dead, an idle host's search is slow.
+
 **Found by** a model's simulation, while it tested [the gate](../gate.md). Promise B4. It was in da8302b too.
 
 **How it showed.** With seven paths of eight dead, both hosts had an answered probe within 0.8 s, and the flow still stalled for 9 s.

@@ -1,5 +1,7 @@
 # Exported rules admitted too much on a gateway before Nebula 1.9
 
+> **Open: someone is let in.** A gateway on Nebula 1.7 or 1.8 refuses exported rules at a start, but admits too much by them after a SIGHUP. Run `nebula -test` first.
+
 **Found by** a developer, a model, while fixing [the rules for later releases](exported-rules-lean-on-defaults.md).
 
 **How it showed.** On a 1.6.1 or 1.8.2 gateway, a shared rule for its own port opened that port on its LAN. By their source, 1.7 and 1.8 also admit every peer to it.

@@ -1,5 +1,7 @@
 # Partly open: a renewal that timed out waited 30 s or ended its tunnel, and status denied the tunnel
 
+> **Open: packets are reordered or lost.** A renewal loses packets if only its replies are dropped.
+
 **Found by** the `record2` tester, a model, in three chaos runs. `leads-renewal-times-out` repeats it. Promises O13, O29.
 
 **How it showed.** After a cut had outlasted a renewal's handshake, the tunnel kept the old certificate for 28 s more. Meanwhile `status` said "Cannot make a tunnel to" a peer that answered pings.

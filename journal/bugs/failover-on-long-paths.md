@@ -1,5 +1,7 @@
 # Open: on long round trips a failover takes over 3 s
 
+> **Open: flows take over 3 s to resume.** A search for a path is slow at long round trips.
+
 **Found by** earlier simulations (K21). A model measured it again, with a flow of 50 datagrams a second and 40 seeds for each cell.
 
 | Round trip | Over 3 s with one dead path: to Laneway, to Nebula | With seven dead of eight |

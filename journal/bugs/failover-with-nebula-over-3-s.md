@@ -1,5 +1,7 @@
 # Partly open: two failovers with Nebula take over 3 s
 
+> **Open: flows take over 3 s to resume.** With a Nebula, failover past many dead paths is slow under light traffic or behind a NAT.
+
 **Found by** earlier closing checks (K26). See [the roll call](../roll-call.md) and [Nebula's probes](../nebula-probes.md) for what was tried.
 
 | Case | Why | Test, an expected failure |

@@ -1,5 +1,7 @@
 # Open: a failover that nobody can tell of blocks a promoted host
 
+> **Open: traffic stays down.** After a database failover, a host that `cert sign` had just given a group is blocked if it is off, as is every lighthouse that stored the change. Start those lighthouses.
+
 **Found by** a developer, a model. It is what [the fix for other failovers](restore-blocks-a-promoted-host.md) left.
 
 **How it shows.** `cert sign` gives a joined host a group, and its file stays in the CA's directory. The database alone goes back. The host is off, as is every lighthouse that stored the change, and one that missed it answers. The sound certificate is blocked until the round ends and the host is renewed.

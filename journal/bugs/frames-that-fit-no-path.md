@@ -1,5 +1,7 @@
 # Relay frames that fit no path
 
+> **Open: traffic stays down.** Long packets with a Nebula are lost if a relay fragments them. Lower `tun.mtu`.
+
 **Found by** the `vlast` tester, a model. Script: `vlast-long-frames-slow-failover`. Promises B4, D5.
 
 The ends have `tun.mtu: 1440`, so the kernel fragments their frames. One end is a Nebula, and cannot take slices.

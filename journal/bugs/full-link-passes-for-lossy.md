@@ -1,5 +1,7 @@
 # Partly open: a link that is only full passes for lossy
 
+> **Open: the wrong path or link is used.** A full link whose queue is under 10 ms can pass for lossy, so that a backup is probed, and may be taken. Put a link that must carry nothing in `lanes.links.never`.
+
 **Found by** a chance failure of `TestLinksThatAreLeftOut/preferred_ranges` (seed 510853551). With 12 to 14 copies on four cores, 3 of 590 runs failed.
 
 **How it shows.** A backup gets trials and proofs, about 10 kB. If those pass, the tunnel may move there.

@@ -1,5 +1,7 @@
 # Partly open: the pool went around a rule for the listen port
 
+> **Open: traffic stays down.** A Nebula has no failover if only our `listen.port` has a route. Exempt `lanes.ports` too, or use `listen.so_mark`.
+
 **Found by** a tester, which is a model: `vnet-pool-goes-around-the-rule`, `vnet-held-pool-has-no-route` and `vnet-upgrade-with-sport-rule-loses`.
 The wrong gateway and the loss came with [holding the pool out of the overlay](pool-enters-the-overlay.md), and no release has them.
 

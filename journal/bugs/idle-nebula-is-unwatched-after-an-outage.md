@@ -1,5 +1,7 @@
 # Partly open: an idle Nebula's path was not watched after an outage
 
+> **Open: traffic stays down.** A Nebula that speaks first on a dead path is not heard if an outage has ended the tunnel at our end. Send it a packet.
+
 **Found by** a tester, which is a model: `t-core-idle-nebula-unwatched-after-outage`. Promises B4, N6.
 
 **How it shows.** An idle tunnel outlives an outage. Its path then dies, and the Nebula speaks first. The flow was silent for the whole fault, 19 to 20 s, in three runs of three. The control had no silence.

@@ -1,5 +1,7 @@
 # Open: with jitter, a longer route to a Nebula still passes for a queue
 
+> **Open: flows take over 3 s to resume.** With 5 ms of jitter or more, a tunnel with a Nebula can stay on a lossy or narrow path, above all once its route has grown longer. Take a faulty link down.
+
 **Found by** a tester, a model, on real daemons: `v-core-jitter-keeps-nebulas-lossy-path` and `v-core-jitter-hides-nebulas-narrow-way-back`. It is what [the fix for steady paths](longer-route-passes-for-a-queue.md) left.
 
 **How it shows.** Each way's delay wanders by 5 to 8 ms, and the route grows longer. Four streams of four then stayed on a path that lost 30%. With 8 ms, up to three pairs of four never left a narrow way back.

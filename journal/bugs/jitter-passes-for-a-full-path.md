@@ -1,5 +1,7 @@
 # Open: a lossy path with jitter shows as full
 
+> **Open: status misleads.** A lossy path with jitter can show as full, so that its loss is not named.
+
 **Found by** a model, as the counter-case for [another fix](overrun-buffer-passes-for-loss.md).
 
 **How it shows.** `check-verdict-loss`, with 5 ms of jitter added, said `paths_full` in 20 verdicts of 20. With no jitter it names the loss.

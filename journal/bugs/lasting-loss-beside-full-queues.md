@@ -1,5 +1,7 @@
 # Open: UDP between Laneway hosts lost a quarter, 3 s into a fault
 
+> **Open: packets are reordered or lost.** Slow UDP beside full queues can lose 15 to 42%, and more often on a host that is short of CPU.
+
 **Found by** `TestPromisesHoldInChaos`: with five hosts on a busy machine in 2 runs of 11, and once with seven on an idle one.
 
 | Seed | Loss | What is known |

@@ -1,5 +1,7 @@
 # Partly open: a late hub leaves a dead path slowly
 
+> **Open: flows take over 3 s to resume.** A search for a path is slow at a hub that is short of CPU.
+
 **Found by** [timing a hub with 10,000 peers](../light-peers.md). In one run of three, 21 peers had no answer to their pings for over 3.1 s, and one for 3.72 s. The hub's control plane was up to 0.2 s late.
 That run's peers were not traced. A simulated hub that is stopped for part of every 450 ms shows two causes.
 

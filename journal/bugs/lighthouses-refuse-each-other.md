@@ -1,5 +1,7 @@
 # Partly open: a lighthouse that missed another's arrival keeps the fleet shut
 
+> **Open: traffic stays down.** With the authority down, a restarted fleet stays shut if one lighthouse missed another's arrival, as after `fleet policy --force` or the loss of its state. Set `fleet.admit_unconfirmed` on the one that missed it.
+
 **Found by** a tester, a model: `v1-lighthouses-refuse-each-other`. It is a cost of [the gate](../starting-gate.md).
 
 **How it shows.** South is off while west replaces north. After a power cut with no authority, west waits for south, whose gate refuses west.

@@ -1,5 +1,7 @@
 # Open: full-size UDP stays on a lossy link at a round trip of 40 ms
 
+> **Open: flows take over 3 s to resume.** With full-size UDP at a round trip of 40 ms or more, two Laneways can stay on a lossy link beside a sound backup. Take it down.
+
 **Found by** a tester, a model: `v-last-lossy-link-kept-at-40-ms`. 0.2.0 has it too.
 
 **How it shows.** Two Laneways send 400 datagrams of 1400 bytes a second each way. One's first link loses 30% both ways, beside a sound backup of the same MTU. Neither moved in 28 s, in 3 runs of 3. Datagrams of 200 bytes move at once, as they do at 16 ms or with a Nebula peer.

@@ -1,5 +1,7 @@
 # Open: a peer keeps sending by a lossy link if the backup is narrower
 
+> **Open: flows take over 3 s to resume.** One direction can stay on a lossy link if the backup is narrower than `tun.mtu`. Take the lossy one down.
+
 **Found by** a tester, a model: `v-last-lossy-link-kept-by-the-peer`. 0.2.0 has it too.
 
 **How it shows.** One of two Laneways has a backup of MTU 1400, and its first link loses 30%. That host moves. Its peer's datagrams, of any size, lose 30% for as long as the fault lasts: 5 runs of 5. With a backup of MTU 1500 both move, and a Nebula follows.

@@ -1,5 +1,7 @@
 # Partly open: a lossy link was not left for a sound backup
 
+> **Open: flows take over 3 s to resume.** A lossy path is left late with a Nebula that sends no `recv_error`. Take a faulty link down.
+
 **Found by** the `record3` tester, a model: `record3-lossy-link-never-left`. Promises N7, B4. Release b7a7fb0 has it.
 
 **How it showed.** The better of two links lost 30% at random. A tunnel with Nebula never moved, and TCP stalled for over 5 s. At 15%, two Laneways took the backup, went back within 3 s, and stayed.

@@ -1,5 +1,7 @@
 # A change of groups that the database had lost revoked the host
 
+> **Open: traffic stays down.** After `--trust-database`, a host that had yet to get a lost change of groups loses the old ones but gains none. Run `fleet groups` again.
+
 **Found by** a tester, a model, at e63b8897. Script: `t-ops-failed-groups-and-restore-revoke-for-good`. A chaos run on PostgreSQL lost two hosts so.
 
 **How it showed.** `fleet groups` exited 1, as no ledger stored it. After a restore or a failover, the host was revoked for good. So was a host that was off during `--trust-database`, or that had lost a group and got it back.

@@ -1,5 +1,7 @@
 # Partly open: a restore with no ledger's word forgets running ephemeral hosts
 
+> **Open: traffic stays down.** A restore with `--trust-database` forgets running ephemeral hosts that expired in the outage. Join them again.
+
 **Found by** a tester, a model. It is what [the fix for other restores](restore-forgets-running-spot-hosts.md) left.
 
 **How it showed.** An ephemeral host whose certificate lapsed in the outage had to join again, if the restore needed `--trust-database`, or a lighthouse or the last authority ran 0.2.0.

@@ -1,5 +1,7 @@
 # `LanewayMissedPush` named the wrong hosts when a blocklist was shortened
 
+> **Open: status misleads.** `LanewayMissedPush` can name the wrong hosts.
+
 **Found by** reading (K30): see [the fleet](../fleet.md).
 
 **Cause.** Hosts export nothing that orders two blocklists, so the rule takes the longer for the newer. After a push that takes entries out, it names the hosts that got it.

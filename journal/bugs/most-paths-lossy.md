@@ -1,5 +1,7 @@
 # With most paths lossy, a search missed the sound one (in part open)
 
+> **Open: flows take over 3 s to resume.** A lossy path is left late if seven of eight are lossy. Take a faulty link down.
+
 **Found by** `record-chaos --fleet new --faults narrow,narrow,lossy,slower,gentle`, seeds 11 and 13, the script of a tester that is a model. Promises B4, D5.
 
 **How it showed.** With seven paths of eight losing 30%, a relayed pair behind NATs now and then stalled for 3 to 5 s. It needs four searches to succeed.

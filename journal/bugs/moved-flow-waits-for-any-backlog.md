@@ -1,5 +1,7 @@
 # Open: a flow that has moved waits for a receiver that is behind
 
+> **Open: flows take over 3 s to resume.** A flow that has moved waits for its receiver's backlog.
+
 **Found by** a model's [audit of the tests](../checks/test-audit.md) (K19). It has been shown only in the order guard's own test.
 
 **Cause.** A flow that has moved waits for its last packets on the old path. They may have arrived and be unread, so the wait lasts until the host has read all that came in time, for up to 5 s.

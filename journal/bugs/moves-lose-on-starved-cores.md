@@ -1,5 +1,7 @@
 # Open: a move by choice loses packets on starved cores
 
+> **Open: packets are reordered or lost.** A path that stalls for over 150 ms, as on starved cores, loses the UDP packets that were on it as their flow moves.
+
 **Found by** chance failures of `TestOrderAcrossMoves` ([K5](../checks/intermittent-failures.md#what-is-left)).
 
 **Repeated** with four to six of its labs on three busy cores: 22 of 48 cases that may lose nothing lost 1 to 467 datagrams in a direction. None was out of order. Run one at a time, three cases of three lost nothing, and had no gap over 180 ms.

@@ -1,5 +1,7 @@
 # Partly open: a narrowed gateway passed for a renewal of what 0.2.0 recorded
 
+> **Open: traffic stays down.** A host whose own blocklist names a certificate that 0.2.0's authority signed and replaced also refuses a successor with fewer subnets. Take the entry out once that has expired.
+
 **Found by** a developer, a model. It is what [the fix for other gateways](renewal-escapes-own-blocklist.md) left.
 
 **How it showed.** A gateway was signed again with fewer subnets, and a host put the old certificate on its own blocklist. If 0.2.0 had recorded that one, the host refused the new one too.

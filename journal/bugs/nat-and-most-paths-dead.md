@@ -1,5 +1,7 @@
 # Open: light traffic into a NAT is slow to find the last paths
 
+> **Open: traffic stays down.** With most paths dead, a NAT can hold any host on one. Raise `lanes.nat.sessions`.
+
 **Found by** `TestShelteredPairsOutliveRandomWaves`, while [light traffic into a NAT](light-traffic-into-a-nat.md) was mended.
 
 **How it shows.** If each direction hashes apart, a light stream to a host behind a NAT outlasts 3 s in 90 runs of 200 with seven paths of eight dead. With five dead it was 1 of 600. A later round or a new handshake then finds a way.

@@ -1,5 +1,7 @@
 # Partly open: a dead path into a NAT, with no way to ask for another
 
+> **Open: traffic stays down.** A NAT can hold an idle host on a dead path. Give it two Laneway lighthouses and `punchy`.
+
 **Found by** a model's reading, while [light traffic into a NAT](light-traffic-into-a-nat.md) was mended. So were [two NATs whose path is dead both ways](two-nats-dead-both-ways.md).
 
 **How it showed.** A pair is idle, its path dies, and the host outside the NAT speaks first. With no lighthouse, nothing passed until the host inside sent. If the lighthouse's path was dead too, it took until the host's next report.

@@ -1,5 +1,7 @@
 # A Nebula's address that only sends was never left (in part open)
 
+> **Open: traffic stays down.** A Nebula can answer from an address that does not receive. Move its default route.
+
 **Found by** the `ops3` tester, a model: `ops3-deaf-address-of-nebula-is-never-left`. b7a7fb0 has it too.
 
 **How it showed.** A Nebula had two links, and the way to the first died. Nothing arrived for 30 s, though our tests reached the second and were answered.

@@ -1,5 +1,7 @@
 # Partly open: a Nebula that called from a deaf address heard no reply
 
+> **Open: traffic stays down.** A Nebula can call from an address that does not receive. Move its default route.
+
 **Found by** the model that worked on [the stale alias](restarted-nebula-gets-a-stale-alias.md). Release b7a7fb0 has it too.
 
 **How it showed.** A tunnel had left a Nebula's first address, which could send but not receive. The Nebula restarted and called us, and its first ping was answered after 12 s.

@@ -1,5 +1,7 @@
 # Partly open: a Nebula behind a NAT could not leave its path
 
+> **Open: traffic stays down.** A NAT that changes ports can hold a Nebula on a dead path. Give it two Laneway lighthouses and `punchy`.
+
 **Found by** `record-chaos --seed 515939`, the script of the `record` tester, a model. Promises B4, N6.
 
 **How it shows.** With seven paths of eight dead, a Nebula 1.9.5 behind a port-preserving NAT exchanged nothing with its peer or its relay for 20 s, until the faults ended. In the simulation, one dead or narrow path is enough.

@@ -1,5 +1,7 @@
 # Partly open: a tunnel with Nebula can stay on a degraded path
 
+> **Open: flows take over 3 s to resume.** A Nebula with a full or nearly idle tunnel can stay on a lossy path. Take a faulty link down.
+
 **Found by** earlier chaos runs ([K25](../checks/closing-check-4.md)), in which three UDP flows from Nebula still lost 16 to 23% after 3 s. CI erased all lasting loss of such pairs from its record.
 
 **Cause.** Only our source port can change, so one move in eight leaves the way back on the same path. A tunnel that fills its path loses as many probes to its own queue as to the fault.

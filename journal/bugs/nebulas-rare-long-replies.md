@@ -1,5 +1,7 @@
 # Partly open: a lightly used tunnel never left a path that dropped Nebula's long packets
 
+> **Open: traffic stays down.** A Nebula's long packets are lost on a narrow path if they are rare. Lower `tun.mtu`.
+
 **Found by** a tester (a model): `ledger-nebulas-long-replies-stay-on-narrow-path`.
 
 **How it showed.** A host polled a Nebula once a second. Once the way back dropped what was over 1,200 bytes, no reply came for all 40 s of the fault.

@@ -1,5 +1,7 @@
 # Good fragments from a Nebula with two threads were dropped as late
 
+> **Open: packets are reordered or lost.** From a Nebula, on a path that begins to reorder, a fragment whose first was lost can leave the device late. No program receives it.
+
 **Found by** CI, which refused a submission for it: `TestFirewallDifferential`, seed 502052821. It had passed every full run before.
 
 **How it showed.** Two later fragments never left the device, and a third never reached the firewall. With five copies on five cores, 11 runs of 30 failed.

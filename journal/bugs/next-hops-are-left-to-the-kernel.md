@@ -1,5 +1,7 @@
 # Partly open: a route's dead next hop was not left unless the kernel hashed ports
 
+> **Open: traffic stays down.** A link's first next hop, or any over IPv6, that dies silently is not left for another on that link. Set `fib_multipath_hash_policy=1`.
+
 **Mended for hops on different links. Partly open for two gateways on one link.**
 
 **Found by** a tester, which is a model: `core3-unnumbered-link-never-left`.

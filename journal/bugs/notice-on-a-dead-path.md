@@ -1,5 +1,7 @@
 # A lighthouse's notice of a caller stayed on a dead path
 
+> **Open: flows take over 3 s to resume.** First contact from a Nebula is slow past a Nebula lighthouse's dead path.
+
 **Found by** the `record3` tester, a model: `record3-relay-request-stays-on-dead-path --nat --hop 14`. Promises B4, C6.
 
 **How it showed.** Two hosts are behind NATs. The path on which the lighthouse sends to one dies, and the other calls it. The first call timed out and lost 276 datagrams, and the flow got through after 6.9 s.

@@ -1,5 +1,7 @@
 # Open: with no lane windows, a path that TCP overruns can show as lossy
 
+> **Open: status misleads.** With no lane windows, a path that TCP overruns can show as lossy.
+
 **Found by** the control of `check-verdict-loss`, a model's script. It is what [an earlier fix](idle-paths-are-called-full.md) left.
 
 **How it shows.** With `lanes.windows: false`, eight CUBIC transfers on clean paths of 40 ms with buffers of 20 ms got `path_loss` in 14 verdicts of 40, on two busy cores.

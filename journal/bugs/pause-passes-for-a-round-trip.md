@@ -1,5 +1,7 @@
 # Partly open: Nebula's pause was taken for a round trip, and slowed the next failover
 
+> **Open: flows take over 3 s to resume.** With a Nebula, failover past many dead paths is slow after a pause or a deep queue.
+
 **Found by** chaos runs (K24; seeds 507957271 and 70916713). A model ran the second again: a path died a second after Nebula's pause of 3.2 s, and UDP stalled for the whole fault, 5.5 s.
 
 **Cause.** The first tests of a pause wait in Nebula's socket, which then fills. Their replies read as a round trip of 3 s, and nothing newer corrects that if the path dies, or a full queue takes the next test.

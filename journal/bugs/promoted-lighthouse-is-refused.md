@@ -1,5 +1,7 @@
 # A host refused a lighthouse whose groups were set twice
 
+> **Open: traffic stays down.** With the authority down, a starting host refuses a lighthouse on 0.2.0 if it missed the second of two changes to that one's groups within 5 minutes. Upgrade the lighthouses.
+
 **Found by** a tester, a model. Script: `t-ops-promoted-lighthouse-is-refused`.
 
 **How it showed.** A lighthouse's groups were set twice in 5 minutes, and a host was off for the second change. It started with no authority, refused the lighthouse, and stayed shut.

@@ -1,5 +1,7 @@
 # Open: a tunnel with a Nebula that sends no recv_error stays on the worse backup
 
+> **Open: the wrong path or link is used.** With a Nebula that sends no `recv_error`, a tunnel stays on a worse backup.
+
 **Found by** the `wlinks3` tester, a model: `wlinks3-quiet-nebula-keeps-last-resort`. Promises H2, H3.
 
 **How it shows.** Two of three links die, and the second mends. The third, a marked backup, still carries everything 35 s later.

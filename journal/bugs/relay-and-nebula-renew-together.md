@@ -1,5 +1,7 @@
 # Open: a Nebula and its relay that renew together can cost a second of our data
 
+> **Open: packets are reordered or lost.** Packets are lost if a Nebula and its relay renew together.
+
 **Found by** a developer, a model, in simulation, while looking for [another bug](untimed-tunnel-ends-its-drain-early.md). Promise C4.
 
 **How it showed.** With 150 ms in each hop, we lost 200 packets to a relayed Nebula, which is 1 s of the flow, in six seeds of ten. The relay's renewal alone lost none.

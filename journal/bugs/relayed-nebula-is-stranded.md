@@ -1,5 +1,7 @@
 # Partly open: a relayed Nebula was left on a tunnel that we had ended
 
+> **Open: flows take over 3 s to resume.** A relayed Nebula waits up to 30 s if its relay crashes, or stops under a tunnel that it had answered, or recv_errors are off.
+
 **Found by** the `peers` and `mixed` testers, models. Scripts: `peers-relayed-nebula-stranded-after-pause`, `mixed-relay-stopped-cleanly-stalls-nebula`. Promises C7, N11.
 
 **How it showed.** A relay that paused for 13 s cut a Nebula off from a Laneway host for 35 s, where a fleet of Nebulas lost no ping. Stopping one of two relays

@@ -1,5 +1,7 @@
 # Open: a relayed Nebula's tests of the direct path count as loss
 
+> **Open: status misleads.** A relayed Nebula's tests of the direct path count as a loss of 0.1% for each of our addresses.
+
 **Found by** a tester, a model: 6 packets counted as lost from a relayed Nebula, with no loss on the relayed path.
 
 **How it shows.** All of 4,000 pings through a relay were answered by a 1.11.1, and status showed 4 packets lost, or 0.12%. With its `counters.try_promote` at 100 that was 40, and at 100,000,000 none.

@@ -1,5 +1,7 @@
 # Open: on starved cores, a relay's rate cap drops frames far below its rate
 
+> **Open: packets are reordered or lost.** A host that is short of CPU drops packets far below a rate cap, as a relay or at a reload.
+
 **Found by** a developer, a model, with seeds 88108 and 917335 of `audit-chaos` and a build that logged each drop.
 
 **How it showed.** A relay with a cap of 400 Mbit/s, which was offered well under a quarter of that, dropped 38,579 frames in 30 s as `rate_cap`. Relayed TCP stalled for 12 s. Two such runs shared four cores with other work.

@@ -1,5 +1,7 @@
 # Open: a relayed Nebula 1.6.1 loses a round trip when its Laneway relay renews
 
+> **Open: packets are reordered or lost.** A renewal with a relayed Nebula 1.6.1 loses packets.
+
 **Found by** the `vnat` and `vrelay2` testers, both models. b7a7fb0 has it too.
 
 **How it showed.** It lost 2 to 10 packets of 100 a second, and up to 2.2 s if it was paused then.

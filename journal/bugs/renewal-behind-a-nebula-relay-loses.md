@@ -1,5 +1,7 @@
 # Partly open: a renewal behind a Nebula relay lost more than Nebula ends do
 
+> **Open: packets are reordered or lost.** A renewal behind a Nebula relay loses packets.
+
 **Found by** the `peers` and `record` testers, models, who each saw it once, and then by a run of real releases in each of a relay's three places. Promise C4.
 
 **How it showed.** At 30 ms a hop and 500 datagrams a second, each renewal of the relay or of a Laneway end lost 40 to 150 datagrams, and stalled for up to 0.8 s.

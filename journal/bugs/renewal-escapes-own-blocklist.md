@@ -1,5 +1,7 @@
 # A renewal took a peer past a host's own blocklist
 
+> **Open: someone is let in.** Until the authority answers, a host's own blocklist misses the renewal of a certificate that it never saw. Use `fleet revoke`.
+
 **Found by** the `admin` tester as a lead, and shown by the `t3` tester. Both are models. Script: `t3-renewal-escapes-own-blocklist`.
 
 **How it showed.** A server shut a laptop out by its own `pki.blocklist`. At the laptop's next automatic renewal it was back in, with no problem in any status.

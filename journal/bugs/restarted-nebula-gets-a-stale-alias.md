@@ -1,5 +1,7 @@
 # Open: a restarted Nebula's new tunnel is put on a stale alias
 
+> **Open: flows take over 3 s to resume.** A Nebula that restarts with an address dead loses 2 s.
+
 **Found by** the `wlinks3` tester, a model: `wlinks3-restarted-nebula-gets-stale-alias`. It came with [passing the alias on](nebula-answers-from-a-deaf-address.md), which is kept, as without it every renewal lost packets.
 
 **How it shows.** An idle tunnel has left a Nebula's deaf first address. The Nebula crashes, and returns with that one mended and the second dead. Pings are lost for 1 s, or 1.8 s if it sends no recv_errors.

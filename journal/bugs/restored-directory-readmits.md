@@ -1,5 +1,7 @@
 # A CA's directory restored from a backup let revoked hosts back in
 
+> **Open: someone is let in.** With no fleet, `init` in a disk's snapshot can give an address twice.
+
 Found by a tester, which is a model. Scripts: `ops-restored-directory-readmits`.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A revoked host was adopted with an earlier key
 
+> **Open: someone is let in.** Nebula and 0.2.0 hosts know only fingerprints, so `fleet revoke` and `fleet groups` miss a certificate that is not on record. `fleet rotate-ca` ends those.
+
 **Found by** a model, in [a review of the fleet](../checks/fleet-review.md).
 
 **How it showed.** After `fleet revoke`, the machine joined with a token and an earlier key, whose certificate `nebula-cert` had signed and not kept. It was renewed from then on.

@@ -1,5 +1,7 @@
 # Partly open: a revoked host stays in at a Nebula 1.6.1
 
+> **Open: someone is let in.** Nebula 1.6 keeps a revoked host's tunnel until you restart it.
+
 **Found by** the `ops3` tester, a model: `ops3-revoked-host-stays-in-at-nebula-161`.
 
 **How it showed.** The Nebula ran from `init`'s file, and got its blocklist and a SIGHUP, as `block` asked. 30 s later the revoked host still reached it through its old tunnel.

@@ -1,5 +1,7 @@
 # Partly open: a saved close adds 2^40 to Nebula's count of lost packets
 
+> **Open: status misleads.** If we come back from a crash by another path, a Nebula's `network.packets.lost` can rise by 2^40.
+
 **Found by** a model's reading of [confirmed closes](../confirmed-closes.md), and then seen on real daemons. No traffic is lost.
 
 **How it showed.** Our daemon was killed and started again, with a state directory, while it sent to two Nebulas that sent nothing.

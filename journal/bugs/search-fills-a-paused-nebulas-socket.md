@@ -1,5 +1,7 @@
 # Open: a search fills a paused Nebula's socket
 
+> **Open: packets are reordered or lost.** Our probes can fill a paused Nebula's socket. Raise its `listen.read_buffer`.
+
 **Found by** the `clients3` tester, a model, as a lead behind our relay. Another model traced it. Promise C8.
 
 **How it shows.** An untuned Nebula 1.11.1 is sent 25 datagrams a second, and is stopped.

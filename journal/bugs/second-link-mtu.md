@@ -1,5 +1,7 @@
 # Partly open: after a failover to a second link, long packets to Nebula were lost for good
 
+> **Open: traffic stays down.** Long packets with a Nebula are lost on a narrow backup link. Lower `tun.mtu`.
+
 **Mended but for a second of loss, for IPv4 and for TCP over IPv6. Open for the rest.**
 
 **Found by** a tester, which is a model: `hosts-second-link-mtu`.

@@ -1,5 +1,7 @@
 # A lighthouse's SERVFAIL ends musl's search list
 
+> **Open: flows take over 3 s to resume.** For 2 minutes after a lighthouse starts, musl stops at the first of its search domains. Use whole names.
+
 **Found by** a tester, a model. Script: `t-operator-servfail-ends-a-search-list`.
 
 **How it showed.** For 2 minutes after a lighthouse's start, a musl client with two search domains could not resolve a connected host, at 5 s a try. glibc goes on. 0.2.0 passes.

@@ -1,5 +1,7 @@
 # Partly open: a Nebula's shorter packets hide a path that drops its longest
 
+> **Open: traffic stays down.** A Nebula's long packets are lost on a narrow path if they are few among shorter ones. Lower `tun.mtu`.
+
 **Found by** the test of [a relay's narrow hop](relay-stays-on-a-narrow-path.md), in the simulation only. Promises N7, B4.
 
 **How it shows.** A Nebula sends one flow of 1,000-byte datagrams and one of full size, to us or through our relay. Its path drops only the second, which does not resume.

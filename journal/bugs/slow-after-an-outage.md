@@ -1,5 +1,7 @@
 # Partly open: a flow can wait over 3 s after a host's outage has ended
 
+> **Open: flows take over 3 s to resume.** After an outage TCP waits out its own timeouts if its host runs Nebula or had no daemon, or if its reader's runs Nebula and had shut the window.
+
 **Found by** earlier chaos runs ([the fourth closing check](../checks/closing-check-4.md)): TCP waited up to 4.5 s between Laneway hosts and 9.4 s with Nebula, and UDP 0.6 and 1.3 s. CI allowed 60 s and said nothing.
 
 **Cause.** TCP doubles its timeout during the outage, and the next retry can be as far off as the outage was long. A fleet of Nebulas alone waited up to 12.5 s.

@@ -1,5 +1,7 @@
 # Partly open: a slow flow can land on a lossy path long after it has degraded
 
+> **Open: flows take over 3 s to resume.** A slow flow can land on a lossy path. Take a faulty link down.
+
 **Found by** `TestSlowFlowsLeaveALossyPathAndStayOffIt`, which failed on 3 of 60 seeds beyond its own three, and on 6 of 60 in a later build. It follows [proving a path](../proving-paths.md).
 
 **How it shows.** No flow stalls. In the six failures that were traced the flow had been elsewhere, and *landed* on the path 2.3 to 4 s into the fault. Where the trace went on, it left within 0.4 s, having lost 30% meanwhile.

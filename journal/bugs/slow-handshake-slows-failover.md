@@ -1,5 +1,7 @@
 # Partly open: paths that died just after a slow handshake were left late
 
+> **Open: flows take over 3 s to resume.** With a Nebula, failover past many dead paths is slow after a slow handshake.
+
 **Found by** an earlier closing check (K18), which narrowed the promise.
 
 **Cause.** A peer that kept a handshake waiting is taken to be busy for up to 5 s. For all that time a search tried one or two ports every 700 ms, which cannot pass seven dead paths of eight.

@@ -1,5 +1,7 @@
 # Open: with a long way back, a small window can stay on the long path
 
+> **Open: the wrong path or link is used.** A transfer with a small window can stay on a long path.
+
 **Found by** [the audit of changed tests](../checks/test-audit.md#the-small-window). The case had been taken out of `TestSmallWindowGetsTheShortPath` after it failed.
 
 **How it shows.** Two transfers with windows of 200 and 90 packets fill 1.56 of two paths, where changing places would fill both. Nothing is lost or stalled.

@@ -1,5 +1,7 @@
 # Open: a machine's snapshot from before a lighthouse grants too soon
 
+> **Open: someone is let in.** If the first machine's whole disk goes back to before another lighthouse existed, a withdrawn token works and an address can go twice, until another host calls it.
+
 **Found by** a tester, a model: `v2-machine-snapshot-vouches-for-itself`. It is what [that script's fix](round-misses-a-later-lighthouse.md) left. 0.2.0 has it too.
 
 **How it shows.** The first machine's database and ledger go back together, to before another lighthouse existed. Until that lighthouse or a host with a later policy calls, the authority grants: a withdrawn token works, and an address can go twice.

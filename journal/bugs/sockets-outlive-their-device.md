@@ -1,5 +1,7 @@
 # A socket can stay dead after its device was made again (open, in the kernel)
 
+> **Open: traffic stays down.** In a container, a socket can stay dead after the device is made again. Reconnect, or use a persistent device.
+
 **Found by** earlier chaos runs ([K8](../checks/closing-check-2.md#sockets-that-outlive-their-device)). A tester, which is a model, could not repeat it with 18,000 sockets.
 
 **How it shows.** After a daemon in a network namespace has been killed or stopped and has come back, a connected IPv4 socket sends into a black hole for good. Its packets never enter the new device.

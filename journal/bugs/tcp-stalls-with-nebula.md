@@ -1,5 +1,7 @@
 # Partly open: TCP with a Nebula peer can stall for over 3 s
 
+> **Open: flows take over 3 s to resume.** With a Nebula, TCP can wait out its own timeouts for up to a minute.
+
 **Found by** `check-dead-paths-from-nebula` and earlier chaos runs ([K23](../checks/closing-check-4.md)): 15 times in 1,143 faults, for up to 11.9 s, while the pair's UDP went on. CI erased these stalls from its record, or left their cases out.
 
 | Case | Why | Test, an expected failure |

@@ -1,5 +1,7 @@
 # Open: data that cannot be set aside passes its own backlog
 
+> **Open: packets are reordered or lost.** A host that is short of CPU loses packets once it is 128 MiB behind.
+
 **Found by** a model, reading the [fix for a roaming Nebula](roaming-nebula-passes-its-backlog.md). It has been shown only in the plane's own test. Promises C5, B7.
 
 **Cause.** Data that comes to another socket waits until the old one's backlog has been read, in up to 128 MiB for the host. The next datagram takes it all past that backlog, which is then dropped as `late` or `too_old`.

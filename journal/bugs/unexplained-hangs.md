@@ -1,5 +1,7 @@
 # Partly open: three hangs that were long unexplained
 
+> **Open: flows take over 3 s to resume.** After heavy loss, BBR can crawl.
+
 **Found by** earlier chaos runs ([K9](../checks/closing-check-3.md)), with no script. A model has since repeated the first two with no tunnel at all.
 
 ## iperf3 received nothing after its server's Nebula was killed: not Laneway's

@@ -1,5 +1,7 @@
 # Partly open: a new or shrunken window drops TCP on a path that was not full
 
+> **Open: packets are reordered or lost.** Delay at a busy relay or receiver can pass for a full path, so that a transfer's queue drops TCP segments.
+
 **Found by** testers and a developer, all models, with [`audit-chaos`](../checks/chaos-on-fresh-seeds.md): seeds 88108, 88109, 88112, 920002 and more.
 
 **How it showed.** Transfers of 2 or 8 Mbit/s, on paths with no limit and no loss, lost up to 190 segments a run as `window_queue`.

@@ -1,5 +1,7 @@
 # Open: withdrawing a healthy next hop lost 80 ms
 
+> **Open: packets are reordered or lost.** Withdrawing a link's route loses 10 to 20 ms. Raise its metric first, and wait 10 s.
+
 **Found by** the `vhost2` tester, a model: `vhost2-withdrawn-hop-loses`. Promise C4. It came with [the search by next hops](next-hops-are-left-to-the-kernel.md).
 
 **How it showed.** One hop of an unnumbered host had died once, and had long been back. Withdrawing the other lost 142 to 170 datagrams to a Laneway peer.

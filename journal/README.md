@@ -1,0 +1,63 @@
+# The journal
+
+Why Laneway is as it is: each problem, the options that were tried with their figures, and the wrong guesses.
+An entry describes the code of its day. The [manual](../README.md#manual) describes today's. The authors and testers were models.
+
+| Where | What |
+|---|---|
+| This folder | One file for each decision. Those below shape today's design, and lead to the rest |
+| [checks](checks) | Reviews, recorded checks and timings of whole builds |
+| [bugs](bugs) | One file for each bug. An open one has a status line, and is in the [known issues](../README.md#known-issues) |
+| [details](details) | Thresholds and special cases that are too fine for the manual |
+| [experiments](../experiments) | The code of the designs that lost |
+
+## Protocol
+
+| Entry | Decides |
+|---|---|
+| [Per-lane sessions](alternatives.md) | Each lane has its own keys and replay window. One shared window, and spraying, lost |
+| [Negotiation](negotiation.md) | How lanes are offered without changing a byte for Nebula |
+| [Ports and legs](ports.md) | Each sender picks its own port pairs, from one pool |
+| [Order](order.md) | Generations and markers keep a flow in order as it changes lane |
+| [The gate](gate.md) | While no tunnel works, packets wait unsealed |
+| [Nebula's protocol](old-protocol.md) | What is spoken as Nebula does, and what is trusted less |
+
+## Paths
+
+| Entry | Decides |
+|---|---|
+| [One model for paths](path-model.md) | The states of a path, for any kind of peer |
+| [Failover](failover.md) | How a dead path is found before TCP gives up |
+| [Shared bottlenecks](shared-bottlenecks.md), [search](search.md) | Which lanes share a queue, and where flows and lanes go |
+| [The routing table](routing-table.md) | Traffic stays off the links that the operator has kept it off |
+| [NATs](nat-traversal.md), [their sessions](nat-sessions.md) | How paths are opened, and how few |
+| [Relays](relay-lanes.md) | A relayed pair has lanes from end to end |
+
+## Speed
+
+| Entry | Decides |
+|---|---|
+| [Repair](repair.md) | A transfer crosses as a stream, and the tunnel repairs its losses |
+| [The window](window-controller.md) | What paces a lane |
+| [Striping](striping.md) | One connection on every path, as a switch |
+| [Threads](threading.md), [workers](workers.md) | One worker carries a batch from read to write, and few run |
+| [Rooflines](cpu-rooflines.md) | What stands between the data path and the hardware's limit |
+| [Crowds](crowds.md), [control shards](control-shards.md) | Clients must not make a slow server slower |
+| [Each mechanism alone](mechanisms-alone.md) | What the doubtful ones gain |
+
+## Running a farm
+
+| Entry | Decides |
+|---|---|
+| [The authority](fleet-authority.md) | Joins by token, renewals and signed policy |
+| [Rounds](fleet-rounds.md), [rights](fleet-rights.md) | What confirms a change, when a database can go back |
+| [A host that starts](starting-gate.md) | It admits nobody until its policy is confirmed |
+| [Upgrades](upgrade.md) | A daemon hands its tunnels to the next with no gap |
+| [The verdict](verdict.md) | How `status` says why a transfer is slow |
+
+## Proof
+
+| Entry | Decides |
+|---|---|
+| [The simulation](simulation.md), [its TCP](simulated-tcp.md) | Whole hosts run on a virtual clock |
+| [The lab](realistic-lab.md) | Real daemons run on links that behave as a network's do |
