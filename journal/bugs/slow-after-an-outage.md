@@ -70,7 +70,7 @@ a segment that repeats the last one after a second or more draws enough of those
 Each outbound packet costs one more atomic load. A sender behind a gateway gains only if it has RFC 6069.
 
 **Tests.** `TestTransferResumesInTimeAfterALongerOutage` waited for a retry to be 2.6 s old, which none now is. It cuts for 9 s to 6 minutes instead. `TestTransferResumesInTimeAfterAnOutageOfOneDirection` and
-`TestOnlyALateRetryToASuspectPeerDrawsAnError` are new. The simulated TCP had to be taught the rule, so `TestOutageLeavesTCPAShortTimeout` checks it on the real kernel, over IPv4 and IPv6.
+a test of the errors were new. The simulated TCP had to be taught the rule, so another checked it on the real kernel, over IPv4 and IPv6.
 
 **A gap in that fix,** found by a tester (a model): `t-core-idle-rate-cap-brings-back-tcp-stalls`. Under any rate cap, even an idle one, TCP still waited 4 s. Every packet then joins the cap's queue before the check, and skips it on its return as one that has waited.
 The check now also comes as a packet joins. `TestTransferUnderARateCapResumesInTimeAfterAnOutage` failed 57 runs of 200 before.
@@ -83,7 +83,7 @@ The check now also comes as a packet joins. `TestTransferUnderARateCapResumesInT
 
 **Fix.** Both are handed over, and the successor goes on testing such a tunnel.
 
-**Test.** `TestUpgradeInAnOutageLeavesTCPAShortTimeout`. Without the fix, the simulation shows the wait only toward a Nebula.
+**Test.** `TestTransferResumesInTimeAfterUpgradesInAnOutage`. Without the fix, the simulation shows the wait only toward a Nebula.
 
 ## The latest retry is withheld
 
@@ -107,4 +107,4 @@ and the retry leaves once, on whichever tunnel then works. It is handed over at 
 
 **What failed first.** The waiting retry was looked at every 100 ms. After a cut of 10 s it left 57 ms behind the peer's answer to a test, the peer's own patience ran out in between, and TCP waited 7 s. An answer now has it looked at at once. That race is still one round trip wide.
 
-**Tests.** The simulation's tests of outages are unchanged, and its TCP has lost RFC 6069. `TestWatchfulSocketsResumeInTimeAfterAnOutage` replaces `TestOutageLeavesTCPAShortTimeout`, and `TestOnlyALateRetryToASuspectPeerWaitsForIt` the test of the errors.
+**Tests.** The simulation's tests of outages are unchanged, and its TCP has lost RFC 6069. `TestWatchfulSocketsResumeInTimeAfterAnOutage` replaces the test of the kernel's timeout, and `TestOnlyALateRetryToASuspectPeerWaitsForIt` the test of the errors.
