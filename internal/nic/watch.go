@@ -28,6 +28,11 @@ const CheckGap = time.Second
 // It passes over link-local addresses and routes, and over each veth unless addressed says that it has an address.
 // Once a second it calls changed if stale says so, or if it cannot listen to the kernel.
 func Watch(ctx context.Context, settle time.Duration, addressed func(link int) bool, stale func() bool, changed func()) {
+	WatchFor(ctx, settle, func(m *syscall.NetlinkMessage) bool { return matters(m, addressed) }, stale, changed)
+}
+
+// WatchFor is Watch for only the events that are wanted. It never calls wanted during changed.
+func WatchFor(ctx context.Context, settle time.Duration, wanted func(*syscall.NetlinkMessage) bool, stale func() bool, changed func()) {
 	var rested time.Time
 	for ctx.Err() == nil {
 		// An event is only a prompt to look, so a fresh socket for each look loses nothing.
@@ -39,7 +44,7 @@ func Watch(ctx context.Context, settle time.Duration, addressed func(link int) b
 		rested = time.Now().Add(max(0, time.Until(rested)) + rest)
 		wait := CheckGap
 		if err == nil {
-			wait = await(ctx, events, settle, addressed, stale)
+			wait = await(ctx, events, settle, wanted, stale)
 		}
 		select {
 		case <-time.After(max(wait, time.Until(rested)-maxRest)):
@@ -49,8 +54,8 @@ func Watch(ctx context.Context, settle time.Duration, addressed func(link int) b
 }
 
 // await closes events once there is cause for a look, and returns how long to wait for the changes to end.
-func await(ctx context.Context, events *nl.NetlinkSocket, settle time.Duration, addressed func(link int) bool, stale func() bool) time.Duration {
-	prompted, stop := Prompt(events, func(m syscall.NetlinkMessage) bool { return matters(&m, addressed) })
+func await(ctx context.Context, events *nl.NetlinkSocket, settle time.Duration, wanted func(*syscall.NetlinkMessage) bool, stale func() bool) time.Duration {
+	prompted, stop := Prompt(events, func(m syscall.NetlinkMessage) bool { return wanted(&m) })
 	defer stop()
 	for tick := time.Tick(CheckGap); ; {
 		select {
@@ -93,7 +98,7 @@ func matters(m *syscall.NetlinkMessage, addressed func(link int) bool) bool {
 	case unix.RTM_NEWQDISC, unix.RTM_NEWTCLASS, unix.RTM_DELTCLASS, unix.RTM_NEWTFILTER, unix.RTM_DELTFILTER:
 		return false
 	case unix.RTM_NEWNETCONF, unix.RTM_DELNETCONF:
-		return changesForwarding(m.Data)
+		return ChangesForwarding(m)
 	case unix.RTM_NEWROUTE, unix.RTM_DELROUTE:
 		attrs, _ := syscall.ParseNetlinkRouteAttr(m)
 		return !slices.ContainsFunc(attrs, func(a syscall.NetlinkRouteAttr) bool {
@@ -104,9 +109,12 @@ func matters(m *syscall.NetlinkMessage, addressed func(link int) bool) bool {
 	return true
 }
 
-// changesForwarding reads a netconf message. A change names the interface and one setting, and a new interface's names them all.
-func changesForwarding(message []byte) bool {
+// ChangesForwarding reports whether m is a netconf message that does. A change names the interface and one setting, and a new interface's names them all.
+func ChangesForwarding(m *syscall.NetlinkMessage) bool {
+	if m.Header.Type != unix.RTM_NEWNETCONF && m.Header.Type != unix.RTM_DELNETCONF {
+		return false
+	}
 	const header, forwarding = 4, 2 // struct netconfmsg, and NETCONFA_FORWARDING
-	attrs, _ := nl.ParseRouteAttr(message[min(header, len(message)):])
+	attrs, _ := nl.ParseRouteAttr(m.Data[min(header, len(m.Data)):])
 	return len(attrs) == 2 && attrs[1].Attr.Type == forwarding
 }

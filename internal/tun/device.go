@@ -85,6 +85,8 @@ type Device struct {
 	link    netlink.Link
 
 	refused []error
+	// prefixes are those of routes.
+	prefixes atomic.Pointer[prefixes]
 
 	mu     sync.Mutex
 	routes []route // those that the kernel should have

@@ -24,6 +24,7 @@ func Inherit(opts Options, fds []int, before []handover.Route) (*Device, error) 
 	}
 	d.mtu.Store(int64(d.link.Attrs().MTU))
 	d.routes = slices.DeleteFunc(d.wantedRoutes(opts), func(r route) bool { return !r.source.IsValid() && !slices.Contains(before, r.save()) })
+	d.prefixes.Store(prefixesOf(d.routes))
 	d.startOffloads(opts)
 	// The steering program stays too, so that no flow changes queue.
 	switch d.features.Steering = len(fds) > 1; {

@@ -85,7 +85,7 @@ func TestALinkThatIsUpAlwaysHasAQueueLength(t *testing.T) {
 		d := open(t, opts)
 		nstest.Run(t, "tc qdisc replace dev "+name+" root handle 1: htb")
 		nstest.Run(t, "tc qdisc del dev "+name+" root")
-		d.repair()
+		_, _ = d.repair()
 		shows(t, "ip link show "+name, "qdisc noqueue", "qlen 4096")
 		_ = d.Close()
 	}

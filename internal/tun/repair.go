@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
+	"syscall"
 	"time"
 
-	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
@@ -20,6 +22,8 @@ const (
 	// program that undoes each of them does not draw us into a loop.
 	repairBurst = 12
 	repairGap   = 20 * time.Second
+	// maxListed bounds each list of a Repair, before a last line that counts the rest.
+	maxListed = 5
 )
 
 // Repair is the outcome of one look at the device.
@@ -37,14 +41,17 @@ type Repair struct {
 func (d *Device) KeepUp(ctx context.Context, report func(Repair)) {
 	budget := rate.NewLimiter(rate.Every(repairGap), repairBurst)
 	var faults []string
-	// No event says that a repair which has failed could now succeed.
-	nic.Watch(ctx, nic.MinSettle, func(int) bool { return false }, func() bool { return len(faults) > 0 }, func() {
-		r, pause := d.repair(), time.Duration(0)
+	var retry bool
+	concerns := func(m *syscall.NetlinkMessage) bool { return d.concerns(m, len(faults) > 0) }
+	nic.WatchFor(ctx, nic.MinSettle, concerns, func() bool { return retry }, func() {
+		r, failed := d.repair()
+		var pause time.Duration
 		if len(r.Restored) > 0 {
 			if pause = budget.Reserve().Delay(); pause > 0 {
 				r.Faults = append(r.Faults, "another program keeps removing the addresses or routes of "+d.name+", so repairs are slowed")
 			}
 		}
+		retry = failed || pause > 0
 		if len(r.Restored) > 0 || !slices.Equal(r.Faults, faults) {
 			faults = r.Faults
 			report(r)
@@ -56,45 +63,93 @@ func (d *Device) KeepUp(ctx context.Context, report func(Repair)) {
 	})
 }
 
-func (d *Device) repair() (r Repair) {
+// concerns reports whether an event may call for a repair. unsettled says that some fault stands.
+func (d *Device) concerns(m *syscall.NetlinkMessage, unsettled bool) bool {
+	switch m.Header.Type {
+	case unix.RTM_NEWROUTE, unix.RTM_DELROUTE:
+		return d.prefixes.Load().competes(destinationOf(m))
+	case unix.RTM_NEWADDR, unix.RTM_DELADDR:
+		return int(nl.DeserializeIfAddrmsg(m.Data).Index) == d.Index() || unsettled && m.Header.Type == unix.RTM_DELADDR
+	case unix.RTM_NEWLINK, unix.RTM_DELLINK: // IPv4 routes go with their link or source address, and have no event of their own
+		return int(nl.DeserializeIfInfomsg(m.Data).Index) == d.Index() || unsettled
+	case unix.RTM_DELQDISC:
+		return int(nl.DeserializeTcMsg(m.Data).Ifindex) == d.Index()
+	case unix.RTM_DELNEXTHOP:
+		return unsettled
+	}
+	return nic.ChangesForwarding(m)
+}
+
+func destinationOf(m *syscall.NetlinkMessage) netip.Prefix {
+	header, to := nl.DeserializeRtMsg(m.Data), netip.IPv4Unspecified()
+	if header.Family == unix.AF_INET6 {
+		to = netip.IPv6Unspecified()
+	}
+	attrs, _ := syscall.ParseNetlinkRouteAttr(m)
+	for _, a := range attrs {
+		if a.Attr.Type == unix.RTA_DST {
+			to = toAddr(a.Value)
+		}
+	}
+	return netip.PrefixFrom(to, int(header.Dst_len))
+}
+
+// repair also reports whether some step has failed. No event says that such a one could now succeed.
+func (d *Device) repair() (r Repair, failed bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if link, err := d.netlink.LinkByIndex(d.link.Attrs().Index); err != nil || link.Attrs().Flags&net.FlagUp == 0 {
-		return Repair{Faults: []string{fmt.Sprintf("%[1]s was set down: run 'ip link set %[1]s up'", d.name)}}
+	if link, err := d.netlink.LinkByIndex(d.Index()); err != nil || link.Attrs().Flags&net.FlagUp == 0 {
+		return Repair{Faults: []string{fmt.Sprintf("%[1]s was set down: run 'ip link set %[1]s up'", d.name)}}, true
 	}
 	d.reviewBigTCP()
-	note := func(what string, err error) {
-		if err == nil {
-			r.Restored = append(r.Restored, what)
-		} else if !errors.Is(err, unix.EEXIST) {
-			r.Faults = append(r.Faults, fmt.Sprintf("%s is missing from %s: %v", what, d.name, err))
+	var restored, faults shortList
+	note := func(what string, added bool, err error) {
+		if err != nil && !errors.Is(err, unix.EEXIST) {
+			failed = failed || !errors.Is(err, errTaken)
+			faults.add(func() string { return fmt.Sprintf("%s is missing from %s: %v", what, d.name, err) })
+		} else if added && err == nil {
+			restored.add(func() string { return what })
 		}
 	}
 	for _, network := range d.networks {
-		note("address "+network.String(), d.netlink.AddrAdd(d.link, toAddress(network)))
+		note("address "+network.String(), true, d.netlink.AddrAdd(d.link, toAddress(network)))
 	}
-	for _, want := range slices.Backward(d.routes) { // of two for one entry, the later counts
-		err := d.netlink.RouteAdd(d.toNetlink(want))
-		if errors.Is(err, unix.EEXIST) && d.leadsElsewhere(want) {
-			err = errors.New("another route has taken its place")
+	if t, err := d.readTable(); err != nil {
+		note("a list of the routes", false, err)
+	} else {
+		for i := range d.routes {
+			if added, err := d.place(&d.routes[i], t, false); added || err != nil {
+				note("route "+d.routes[i].prefix.String(), added, err)
+			}
 		}
-		note("route "+want.prefix.String(), err)
+		d.findConflicts(t, &faults)
 	}
 	if !d.qdiscChecked {
 		root, err := d.rootQdisc()
 		d.qdiscChecked = err == nil && !isDefault(root)
 	} else if found, err := d.removeDefaultQdisc(); found {
-		note("qdisc "+noQdisc, err)
+		note("qdisc "+noQdisc, true, err)
 	}
-	return r
+	return Repair{Restored: restored.lines(), Faults: faults.lines()}, failed
 }
 
-// leadsElsewhere reports whether the kernel's entry for r's prefix and metric names another device.
-func (d *Device) leadsElsewhere(r route) bool {
-	probe := r.prefix.Addr()
-	if !r.prefix.IsSingleIP() {
-		probe = probe.Next().Next() // past the network's own address, and the one that is most often ours
+// shortList keeps the first few of what may be thousands of lines, and counts the rest.
+type shortList struct {
+	first []string
+	more  int
+}
+
+func (l *shortList) add(line func() string) {
+	if len(l.first) < maxListed {
+		l.first = append(l.first, line())
+	} else {
+		l.more++
 	}
-	found, _ := d.netlink.RouteGetWithOptions(probe.AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})
-	return len(found) > 0 && r.id() == idOf(found[0]) && found[0].LinkIndex != d.link.Attrs().Index
+}
+
+func (l *shortList) lines() []string {
+	if l.more == 0 {
+		return l.first
+	}
+	return append(l.first, fmt.Sprintf("and %d more", l.more))
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"laneway/internal/nldump"
 	"laneway/internal/packet"
 )
 
@@ -35,6 +34,10 @@ type route struct {
 	prefix      netip.Prefix
 	metric, mtu int
 	source      netip.Addr // set only on the overlay's own networks
+	// raised says that its entry has one less than metric. That is how an IPv6 route gets ahead of its equal.
+	raised bool
+	// covers is the host's route that it was last seen to be just ahead of, if any.
+	covers nextHop
 }
 
 // routeID is what the kernel tells entries apart by.
@@ -45,7 +48,12 @@ type routeID struct {
 
 func (r route) id() routeID { return routeID{r.prefix, r.metric} }
 
-func idOf(entry netlink.Route) routeID { return routeID{toPrefix(entry), entry.Priority} }
+func (r route) entryID() routeID {
+	if r.raised {
+		return routeID{r.prefix, r.metric - 1}
+	}
+	return r.id()
+}
 
 // byID indexes a list. Of two that have one ID, the first counts.
 func byID[T any](list []T, id func(T) routeID) map[routeID]*T {
@@ -87,33 +95,32 @@ func (d *Device) wantedRoutes(opts Options) []route {
 }
 
 // setRoutes installs the wanted routes, and removes any others that this or an earlier process installed.
-// A newly wanted route replaces any other, as in Nebula. One that was wanted before is changed only if it is
-// still on this device, and has another MTU, so that what the operator has done to it stays.
+// One that was wanted before is changed only if it is still on this device, and has another MTU, so that what the operator has done to it stays.
 func (d *Device) setRoutes(opts Options) error {
-	// A listing that fails leaves a stale route until the next reload, which is no reason to refuse a start.
-	installed, _ := nldump.Routes(func() ([]netlink.Route, error) {
-		return d.netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{LinkIndex: d.link.Attrs().Index}, netlink.RT_FILTER_OIF)
-	})
-	var errs []error
-	before, present := byID(d.routes, route.id), byID(installed, idOf)
+	before := byID(d.routes, route.id)
 	d.routes = d.wantedRoutes(opts)
-	for _, r := range d.routes {
-		entry, install := d.toNetlink(r), d.netlink.RouteReplace
-		if old := present[r.id()]; before[r.id()] != nil && (old == nil || old.MTU == entry.MTU && old.AdvMSS == entry.AdvMSS) {
-			install = d.netlink.RouteAdd
+	d.prefixes.Store(prefixesOf(d.routes))
+	// A listing that fails leaves a stale route until the next reload, which is no reason to refuse a start.
+	table, _ := d.readTable()
+	var errs []error
+	for i := range d.routes {
+		r := &d.routes[i]
+		old := before[r.id()]
+		if old != nil {
+			r.raised, r.covers = old.raised, old.covers
 		}
-		if err := install(entry); err != nil && !errors.Is(err, unix.EEXIST) {
+		_, err := d.place(r, table, old == nil)
+		if err != nil && !errors.Is(err, errTaken) {
 			errs = append(errs, RouteError{fmt.Errorf("install route %s: %w", r.prefix, err)})
 		}
 	}
-	wanted := byID(d.routes, route.id)
-	for _, entry := range installed {
-		if entry.Protocol != routeProtocol || wanted[idOf(entry)] != nil {
+	wanted := byID(d.routes, route.entryID)
+	for _, entry := range table.configured {
+		if wanted[entry] != nil {
 			continue
 		}
-		stale := route{prefix: toPrefix(entry), metric: entry.Priority}
-		if err := d.netlink.RouteDel(d.toNetlink(stale)); err != nil && !errors.Is(err, unix.ESRCH) {
-			errs = append(errs, fmt.Errorf("remove route %s: %w", stale.prefix, err))
+		if err := d.netlink.RouteDel(d.toNetlink(route{prefix: entry.prefix, metric: entry.metric})); err != nil && !errors.Is(err, unix.ESRCH) {
+			errs = append(errs, fmt.Errorf("remove route %s: %w", entry.prefix, err))
 		}
 	}
 	return errors.Join(errs...)
@@ -122,7 +129,7 @@ func (d *Device) setRoutes(opts Options) error {
 func (d *Device) toNetlink(r route) *netlink.Route {
 	entry := &netlink.Route{
 		LinkIndex: d.link.Attrs().Index, Dst: toIPNet(r.prefix), Scope: netlink.SCOPE_LINK,
-		Priority: r.metric, MTU: r.mtu, Protocol: routeProtocol,
+		Priority: r.entryID().metric, MTU: r.mtu, Protocol: routeProtocol,
 	}
 	if r.source.IsValid() {
 		entry.Src, entry.Protocol = r.source.AsSlice(), unix.RTPROT_KERNEL
