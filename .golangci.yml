@@ -70,11 +70,12 @@ linters:
             - {pkg: laneway/internal/fleet, desc: *later}
         linux:
           list-mode: lax
-          files: ["!$test", "**/internal/**", *proof, *wiring, *fleet, &linux "!**/internal/{tun,udp,nic,nldump,pump,upgrade,dns,statedir}/**"]
+          files: ["!$test", "**/internal/**", *proof, *wiring, *fleet, &linux "!**/internal/{tun,udp,nic,nldump,affinity,pump,upgrade,dns,statedir}/**"]
           deny:
             - {pkg: laneway/internal/tun, desc: *later}
             - {pkg: laneway/internal/udp, desc: *later}
             - {pkg: laneway/internal/nic, desc: *later}
+            - {pkg: laneway/internal/affinity, desc: *later}
             - {pkg: laneway/internal/pump, desc: *later}
             - {pkg: laneway/internal/upgrade, desc: *later}
             - {pkg: laneway/internal/dns, desc: *later}

@@ -36,6 +36,26 @@ In the lab the forwarder also runs the receiving machine's TCP, as the LAN is a 
 
 A forwarder cannot leave a core that another program keeps busy. A tester, a model, measured a 90th percentile of 8 ms there, against 0.6 (`v3-busy-core-stalls-gateway`).
 
+## Flows that a NAT sends on
+
+A packet for the host's own address went straight to the device. But DNAT may send it on, as may the answer to a container's masqueraded call. A tester, a model, saw 9 to 16% of such a flow out of order (`reports-dnat-reorders-across-rings`).
+
+| Option | Verdict |
+|---|---|
+| Use the forwarders for everything on a host that forwards | Docker turns forwarding on, so most render hosts would pay the cost above for all their traffic |
+| Do so only if there are NAT rules | Docker adds those too |
+| Take a local socket as proof that a flow stays | `docker-proxy` and `kube-proxy` hold the very ports that are sent on. Not built |
+| **Ask conntrack about each flow** | Kept (`pump/fates.go`) |
+
+A host that does not forward pays one atomic load for each write. One that does pays a parse and a lookup, and a question for each flow every 10 s. A SYN goes straight in, as nothing can follow it until it has arrived.
+Any other first packet has no entry yet, so it takes the forwarder. The second waits until that is written, and asks. With conntrack not loaded there is no NAT, and no question. Protocols that cannot be looked up, such as GRE and IP in IP, take the forwarder.
+
+COST
+
+## A move to other cores
+
+A forwarder saved its thread's affinity and put it back, and so undid `taskset -a` in 5 moves of 8. The sockets' change of ring did the same. Both now go through `affinity`, which takes the main thread's mask as the process's, and never pins that thread.
+
 ## What is left
 
-A packet for the host's own address that the kernel then sends on, by DNAT or out of a VXLAN, keeps its queue but not its CPU. With XPS it can still change ring.
+A packet for the host's own address that is sent on with no conntrack entry, out of a VXLAN or by Cilium's eBPF, keeps its queue but not its CPU. With XPS it can still change ring.

@@ -24,7 +24,7 @@ type Sockets struct {
 	// Link is the index of the device that the connections use.
 	Link int
 
-	conntrack conntrack
+	conntrack Conntrack
 
 	probe  sync.Once
 	absent bool // the kernel has no tcp_diag, and would run modprobe for each question

@@ -1,10 +1,9 @@
 package pump
 
 import (
-	"runtime"
 	"sync"
 
-	"golang.org/x/sys/unix"
+	"laneway/internal/affinity"
 )
 
 const (
@@ -23,12 +22,15 @@ type forwarder struct {
 	place   int // among the process's CPUs
 	device  offloadWriter
 	refused func()
+	fates   fates
 
 	mu       sync.Mutex
 	progress sync.Cond
 	running  bool
 	waiting  forwardBatch
 	writing  forwardBatch // the goroutine's own
+	// batches counts those that have been taken.
+	batches uint64
 }
 
 // forwardBatch holds copies of writes, end to end.
@@ -53,8 +55,9 @@ func (f *forwarder) add(parts [][]byte) {
 	}
 }
 
-func (f *forwarder) run() {
-	defer stayOnCPU(f.place)()
+func (f *forwarder) run() { affinity.OnNth(f.place, f.writeBatches) }
+
+func (f *forwarder) writeBatches() {
 	parts := make([][]byte, 1)
 	for f.takeBatch() {
 		start := 0
@@ -71,9 +74,19 @@ func (f *forwarder) takeBatch() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.writing, f.waiting = f.waiting, forwardBatch{f.writing.data[:0], f.writing.ends[:0]}
+	f.batches++
 	f.running = len(f.writing.ends) > 0
 	f.progress.Broadcast()
 	return f.running
+}
+
+// catchUp returns once all that has been added so far is written, though more may come meanwhile.
+func (f *forwarder) catchUp() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for until := f.batches + 2; f.running && f.batches < until; {
+		f.progress.Wait()
+	}
 }
 
 func (f *forwarder) drain() {
@@ -81,26 +94,5 @@ func (f *forwarder) drain() {
 	defer f.mu.Unlock()
 	for f.running {
 		f.progress.Wait()
-	}
-}
-
-// stayOnCPU keeps the goroutine on one of the CPUs that it may use. Where a sandbox forbids that, packets are still written.
-func stayOnCPU(place int) (leave func()) {
-	runtime.LockOSThread()
-	var allowed, one unix.CPUSet
-	if unix.SchedGetaffinity(0, &allowed) != nil {
-		return runtime.UnlockOSThread
-	}
-	for cpu, skip := 0, place%allowed.Count(); skip >= 0; cpu++ {
-		if allowed.IsSet(cpu) {
-			if skip--; skip < 0 {
-				one.Set(cpu)
-			}
-		}
-	}
-	_ = unix.SchedSetaffinity(0, &one)
-	return func() {
-		_ = unix.SchedSetaffinity(0, &allowed)
-		runtime.UnlockOSThread()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/mono"
+	"laneway/internal/nic"
 	"laneway/internal/offload"
 	"laneway/internal/tun"
 )
@@ -20,8 +21,10 @@ const maxRefusals = 8
 // TUN returns the Device on the kernel's. refused is told of each write that fails after Deliver has returned.
 func TUN(dev *tun.Device, log *slog.Logger, refused func()) Device {
 	d := &tunDevice{writer: newOffloadWriter(dev, log)}
+	conntrack := new(nic.Conntrack)
 	for i := range forwarderCount() {
 		f := &forwarder{place: i * runtime.NumCPU() / forwarderCount(), device: d.writer, refused: refused}
+		f.fates.ask = conntrack.FateOf
 		f.progress.L = &f.mu
 		d.forwarders = append(d.forwarders, f)
 	}
@@ -55,10 +58,15 @@ type tunWriter struct {
 
 func (w *tunWriter) Deliver(parts [][]byte) error {
 	ends := tun.EndsOf(parts)
-	if w.Owns(ends) {
+	own := w.Owns(ends)
+	if own && !w.Forwards() {
 		return w.write(parts)
 	}
-	w.forwarders[ends.Among(len(w.forwarders))].add(parts)
+	f := w.forwarders[ends.Among(len(w.forwarders))]
+	if own && f.staysHere(tun.HeadersOf(parts), mono.Now()) {
+		return w.write(parts)
+	}
+	f.add(parts)
 	return nil
 }
 

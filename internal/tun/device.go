@@ -79,6 +79,7 @@ type Device struct {
 	mtu      atomic.Int64
 
 	forwarding4, forwarding6 *os.File     // the sysctls
+	forwards                 atomic.Bool  // what they last said
 	bigTCPFrom               atomic.Int64 // a mono.Time, or 0 if BIG TCP is off
 
 	netlink *netlink.Handle // stays in the namespace where Open ran

@@ -10,13 +10,18 @@ import (
 // Ends is the two addresses of a packet. All that a flow sends has the same, its fragments too.
 type Ends struct{ src, dst netip.Addr }
 
-// EndsOf reads those of a write whose IP header lies in one part. They are zero if it has none.
-func EndsOf(parts [][]byte) Ends {
+// HeadersOf returns the part of a write that begins with its IP header.
+func HeadersOf(parts [][]byte) []byte {
 	ip := parts[0][min(HeaderLen, len(parts[0])):]
 	if len(ip) == 0 && len(parts) > 1 {
-		ip = parts[1]
+		return parts[1]
 	}
-	switch {
+	return ip
+}
+
+// EndsOf reads those of a write whose IP header lies in one part. They are zero if it has none.
+func EndsOf(parts [][]byte) Ends {
+	switch ip := HeadersOf(parts); {
 	case len(ip) >= packet.IPv6HeaderLen && ip[0]>>4 == 6:
 		return Ends{netip.AddrFrom16([16]byte(ip[ipv6AddrsAt:])), netip.AddrFrom16([16]byte(ip[ipv6AddrsAt+ipv6AddrLen:]))}
 	case len(ip) >= packet.IPv4HeaderLen:

@@ -16,6 +16,7 @@ func (d *Device) reviewBigTCP() {
 	_, _ = d.forwarding4.ReadAt(v4[:], 0) // a failure counts as forwarding
 	_, _ = d.forwarding6.ReadAt(v6[:], 0) // and here as having no IPv6
 	endpoint := v4[0] == '0' && v6[0] <= '0'
+	d.forwards.Store(!endpoint)
 	bigTCPFrom := mono.Time(0)
 	// This attribute came with BIG TCP for IPv4, in Linux 6.3. An older kernel would take such a write and drop it silently.
 	if endpoint && d.link.Attrs().GROIPv4MaxSize != 0 {
@@ -23,6 +24,9 @@ func (d *Device) reviewBigTCP() {
 	}
 	d.bigTCPFrom.Store(int64(bigTCPFrom))
 }
+
+// Forwards reports whether the host may pass on what is written to the device.
+func (d *Device) Forwards() bool { return d.forwards.Load() }
 
 // BigTCP reports whether Write takes IPv4 TCP of up to offload.MaxBigPacket.
 func (d *Device) BigTCP(now mono.Time) bool {

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"net/netip"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"laneway/internal/affinity"
 	"laneway/internal/mono"
 )
 
@@ -79,11 +79,18 @@ func (o *sendSocket) renewAndSend(messages []mmsghdr, how fragmenting, must bool
 	switch {
 	case o.empty():
 		o.cpu.Store(int32(currentCPU()))
+		return o.renewRoute(messages, now)
 	case must:
-		defer runOn(int(o.cpu.Load()))()
-	default:
-		return sendmmsg(o.fd, messages)
+		var sent int
+		var errno unix.Errno
+		affinity.On(int(o.cpu.Load()), func() { sent, errno = o.renewRoute(messages, now) })
+		return sent, errno
 	}
+	return sendmmsg(o.fd, messages)
+}
+
+// renewRoute sends the first message, with which this CPU picks the socket's ring.
+func (o *sendSocket) renewRoute(messages []mmsghdr, now mono.Time) (int, unix.Errno) {
 	// Setting this option drops the socket's route and ring, and the probe restores the route.
 	// Connecting again would do both, but would also change the socket's hash and IPv6 flow label.
 	_ = unix.SetsockoptInt(o.fd, unix.SOL_SOCKET, unix.SO_DONTROUTE, 0)
@@ -109,20 +116,6 @@ func currentCPU() int {
 	var cpu uint32
 	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&cpu)), 0, 0)
 	return int(cpu)
-}
-
-// runOn moves the calling goroutine to a CPU, if its cpuset allows that.
-func runOn(cpu int) (release func()) {
-	var allowed, one unix.CPUSet
-	runtime.LockOSThread()
-	one.Set(cpu)
-	moved := unix.SchedGetaffinity(0, &allowed) == nil && unix.SchedSetaffinity(0, &one) == nil
-	return func() {
-		if moved {
-			_ = unix.SchedSetaffinity(0, &allowed)
-		}
-		runtime.UnlockOSThread()
-	}
 }
 
 func sendmmsg(fd int, messages []mmsghdr) (int, unix.Errno) {

@@ -1,11 +1,14 @@
 package udp
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"os/exec"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"laneway/internal/lab/netns"
 	"laneway/internal/nstest"
@@ -32,7 +35,7 @@ func TestAnIPv6SocketKeepsItsRingWhenRoutesChange(t *testing.T) {
 				w := listen(t, opts).NewWriter()
 				r := Route{Local: netip.MustParseAddr("fd00::1"), Link: link, To: netip.MustParseAddrPort("[fd00::2]:9")}
 				sendOn := func(cpu int) {
-					defer runOn(cpu)()
+					defer moveThread(t, cpu)()
 					for range 20 {
 						if w.Write(r, []GSOBatch{{Data: make([]byte, 1000)}}) != 0 {
 							t.Fatal(w.Err())
@@ -48,6 +51,16 @@ func TestAnIPv6SocketKeepsItsRingWhenRoutesChange(t *testing.T) {
 			})
 		}
 	}
+}
+
+// moveThread is for a test in a namespace, which cannot leave its thread.
+func moveThread(t *testing.T, cpu int) (back func()) {
+	var allowed, one unix.CPUSet
+	one.Set(cpu)
+	if err := errors.Join(unix.SchedGetaffinity(0, &allowed), unix.SchedSetaffinity(0, &one)); err != nil {
+		t.Fatal(err)
+	}
+	return func() { _ = unix.SchedSetaffinity(0, &allowed) }
 }
 
 // addTwoRings makes eth1, with index 10. Each of two CPUs has a transmit ring there, which hardly drains.
