@@ -139,7 +139,7 @@ func newFwBench(t *testing.T, binary, peerBinary string) *fwBench {
 	if b.nebula {
 		likeLaneway = b.plain
 	}
-	likeLaneway.UseSockets(func(_, _ netip.AddrPort, _ bool) (bool, bool) { return false, false }, new(firewall.Served), mono.Now()) // no packet here has a socket
+	likeLaneway.UseSockets(func(_, _ netip.AddrPort, _ bool) (bool, bool) { return false, false }, new(firewall.Served)) // no packet here has a socket
 	b.admitted = map[fwEntry]uint64{}
 	b.routes = route.New(id.Networks(), cfg.Tun, nil)
 	for _, d := range peers {

@@ -78,7 +78,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		p.device = pump.TUN(edge.device, log.Logger, func() { p.plane.CountRefusedWrite() })
 		queueOf = edge.device.QueueOf
 		sockets.Link = edge.device.Index()
-		p.firewall.UseSockets(sockets.Accepted, &edge.history.Served, mono.Now())
+		p.firewall.UseSockets(sockets.Accepted, &edge.history.Served)
 	}
 	p.plane = plane.New(plane.Config{
 		Cipher:    cfg.Cipher,

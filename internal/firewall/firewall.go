@@ -57,7 +57,6 @@ type Firewall struct {
 	reloadMu  sync.Mutex
 	sockets   Sockets
 	served    *Served
-	started   mono.Time
 	questions *rate.Limiter
 }
 
@@ -138,8 +137,8 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 		s = state{grant: grant, opener: dir, guessed: info.LaterFragment || info.Proto == packet.TCP && !opens(info)}
 	case reply && p.allows(dir.opposite(), &c, peer):
 		s = state{grant: grant, opener: dir.opposite(), answered: true, guessed: info.LaterFragment}
-	case !known && dir == Inbound && f.isEarlierCall(info, &c, peer, p, now):
-		s = state{grant: grant, opener: Outbound, answered: true, guessed: true}
+	case !live && f.isOpenConnection(dir, info, &c, peer, p, now):
+		s = state{grant: grant, opener: dir.opposite(), answered: true, guessed: true}
 	default:
 		pass = false
 		if known {

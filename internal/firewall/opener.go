@@ -31,22 +31,24 @@ func serviceOf(c *conn, peer *Peer) Service {
 }
 
 // UseSockets gives the firewall the ways to tell who opened a connection that is first seen midway. It must be called before Check, which adds to served.
-func (f *Firewall) UseSockets(sockets Sockets, served *Served, now mono.Time) {
-	f.sockets, f.served, f.started, f.questions = sockets, served, now, rate.NewLimiter(questionRate, questionBurst)
+func (f *Firewall) UseSockets(sockets Sockets, served *Served) {
+	f.sockets, f.served, f.questions = sockets, served, rate.NewLimiter(questionRate, questionBurst)
 }
 
 // These bound the questions that peers' packets put to the kernel, at about 50 µs each.
 const questionRate, questionBurst = 200, 4096
 
-// isEarlierCall reports whether an inbound packet of no known flow is on a connection that this host opened before it
-// had this firewall. One that only downloads never speaks first. After a TCP timeout its entry would have gone anyway.
-func (f *Firewall) isEarlierCall(info *packet.Info, c *conn, peer *Peer, p *policy, now mono.Time) bool {
-	if f.sockets == nil || now.Sub(f.started) >= p.timeouts.TCPTimeout || !c.isConnection() || opens(info) ||
-		!p.allows(Outbound, c, peer) || !f.questions.AllowN(time.Unix(0, int64(now)), 1) {
+// isOpenConnection reports whether a segment that has no live entry, and no rule, is on a connection that the kernel has, and that the other end
+// was allowed to open. That may have been before this firewall began, or longer ago than the timeout: Linux sends no keepalive for two hours.
+func (f *Firewall) isOpenConnection(dir Direction, info *packet.Info, c *conn, peer *Peer, p *policy, now mono.Time) bool {
+	if f.sockets == nil || !c.isConnection() || opens(info) || !p.allows(dir.opposite(), c, peer) {
+		return false
+	}
+	if !f.questions.AllowN(time.Unix(0, int64(now)), 1) {
 		return false
 	}
 	accepted, found := f.ask(c, f.hasServed(c, peer))
-	return found && !accepted
+	return found && accepted == (dir == Outbound)
 }
 
 func (f *Firewall) hasServed(c *conn, peer *Peer) (served bool) {

@@ -253,7 +253,7 @@ func TestAGatewayCarriesNoFlowThatItsNewCertificateIsRefused(t *testing.T) {
 }
 
 func (r *rig) useSockets(ask func(local, remote netip.AddrPort) (accepted, found bool)) {
-	r.UseSockets(func(local, remote netip.AddrPort, _ bool) (bool, bool) { return ask(local, remote) }, new(Served), r.now)
+	r.UseSockets(func(local, remote netip.AddrPort, _ bool) (bool, bool) { return ask(local, remote) }, new(Served))
 }
 
 // With no conntrack the kernel knows nothing of a forwarded connection, and takes a closed listener's for a call.
@@ -266,7 +266,7 @@ func TestADemotedPeerLosesAConnectionThatWasIdleMeanwhile(t *testing.T) {
 			served := new(Served)
 			start := func() *rig {
 				r := newRig(t, gatewayHost, rules)
-				r.UseSockets(func(_, _ netip.AddrPort, listened bool) (bool, bool) { return hasSocket && listened, hasSocket }, served, r.now)
+				r.UseSockets(func(_, _ netip.AddrPort, listened bool) (bool, bool) { return hasSocket && listened, hasSocket }, served)
 				return r
 			}
 			in, out := client+":999 "+server+":22", server+":22 "+client+":999"
@@ -297,7 +297,7 @@ func TestADownloadOutlastsARestart(t *testing.T) {
 		"no connection":         {outboundOnly, "tcp ", 0, false, false, NoRule},
 		"a new connection":      {outboundOnly, "syn ", 0, false, true, NoRule},
 		"no outbound rule":      {"outbound: []", "tcp ", 0, false, true, NoRule},
-		"after the TCP timeout": {outboundOnly, "tcp ", time.Hour, false, true, NoRule},
+		"after the TCP timeout": {outboundOnly, "tcp ", time.Hour, false, true, Allow},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, plainHost, c.rules)
@@ -305,6 +305,33 @@ func TestADownloadOutlastsARestart(t *testing.T) {
 			r.now = r.now.Add(c.after)
 			r.expect(c.want, Inbound, web, c.packet+in)
 		})
+	}
+}
+
+func TestAnIdleConnectionLastsAsLongAsItsSocket(t *testing.T) {
+	const out, in = "10.0.0.1:999 10.0.0.2:80", "10.0.0.2:80 10.0.0.1:999"
+	for name, c := range map[string]struct {
+		rules       string
+		opener      Direction
+		call, reply string
+	}{
+		"our call":        {outboundOnly, Outbound, out, in},
+		"the peer's call": {"inbound: [{port: any, proto: any, host: any}]", Inbound, in, out},
+	} {
+		for _, swept := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				r, open := newRig(t, plainHost, c.rules), true
+				r.useSockets(func(_, _ netip.AddrPort) (bool, bool) { return open && c.opener == Inbound, open })
+				r.expect(Allow, c.opener, web, "syn "+c.call)
+				for _, want := range []Verdict{Allow, NoRule} {
+					if r.now = r.now.Add(time.Hour); swept {
+						r.Sweep(r.now)
+					}
+					r.expect(want, c.opener.opposite(), web, "tcp "+c.reply)
+					open = false
+				}
+			})
+		}
 	}
 }
 
@@ -323,7 +350,7 @@ func TestADemotedPeerLosesAForwardedConnectionThatNoLanewaySawOpening(t *testing
 	guest := webHost
 	guest.Groups = nil
 	r, demoted := newRig(t, gatewayHost, "inbound: [{proto: any, port: any, group: prod}], default_local_cidr_any: true, "+outboundOnly), PeerOf(ca.Peer(guest))
-	r.UseSockets(func(_, _ netip.AddrPort, _ bool) (bool, bool) { return false, false }, new(Served), r.now)
+	r.UseSockets(func(_, _ netip.AddrPort, _ bool) (bool, bool) { return false, false }, new(Served))
 	r.expect(Allow, Outbound, demoted, "tcp 172.16.0.1:22 10.0.0.2:999")
 	var symptom error
 	if r.Check(Inbound, build(t, "tcp 10.0.0.2:999 172.16.0.1:22"), demoted, r.now) == Allow {

@@ -15,3 +15,10 @@ Asking at any time was dropped too, as `firewall.conntrack.tcp_timeout` would th
 A connection whose listener has closed [passes for a call](demoted-peer-keeps-flows.md) if the host has neither conntrack nor a note of it.
 
 **Tests.** `TestAClientWithAClosedFirewallHearsItsServerAfterARestart`, `TestADownloadOutlastsARestart` and `TestAFloodOfStraySegmentsPutsFewQuestionsToTheKernel`.
+
+## An idle connection lost its reply
+
+**Found by** a tester that is a model: `reports-idle-connection-loses-its-reply`. With the rules that `init` writes, an answer that came after 12 idle minutes was refused, as was each retry. A remote command that prints only at its end hangs so. Linux sends its first keepalive after two hours.
+
+So the second wrong turn above was right after all. The kernel is now asked at any time, and in either direction, since a host with no outbound rule lost its own late answers alike. `tcp_timeout` still bounds the table, and ends flows that the kernel does not know.
+A longer timeout in `init`'s and `join`'s files was not chosen: it helps no existing host, and any length is too short for some job. The case "after the TCP timeout" of `TestADownloadOutlastsARestart` has changed sides, and `TestAnIdleConnectionLastsAsLongAsItsSocket` is new.
