@@ -193,11 +193,13 @@ func TestErrorsNameThePlaceAndCause(t *testing.T) {
 	for text, want := range map[string]string{
 		"listen: {dscp: 184}": "listen.dscp: expected inherit, a name such as ef",
 
-		caps + "{range: '::/0', rate: 200}":              "c.yml:3: listen.rate_caps[0].rate: expected a rate in bits",
-		caps + "{range: '::/0', rate: 20 MB/s}":          "expected a rate in bits",
-		caps + "{range: '::/0', rate: 0 Mbit}":           "from 100 kbit/s",
-		caps + "{rate: 1 Mbit}":                          "range is missing",
-		caps + "{range: ['::/0', '::1/0'], rate: 1Mbit}": "::/0 has a cap already",
+		caps + "{range: '::/0', rate: 200}":                "c.yml:3: listen.rate_caps[0].rate: expected a rate in bits",
+		caps + "{range: '::/0', rate: 20 MB/s}":            "expected a rate in bits",
+		caps + "{range: '::/0', rate: 0 Mbit}":             "from 100 kbit/s",
+		caps + "{range: '::/0', rate: 1Mbit, group: a}":    "c.yml:3: listen.rate_caps[0].group: unknown key",
+		caps + "{range: '::/0', rate: 1Mbit, rate: 2Mbit}": "given twice in one cap",
+		caps + "{rate: 1 Mbit}":                            "range is missing",
+		caps + "{range: ['::/0', '::1/0'], rate: 1Mbit}":   "::/0 has a cap already",
 
 		"\ncipher: rot13":               `c.yml:2: cipher: expected one of aes, chachapoly, got "rot13"`,
 		"lanes:\n  count: 65":           `c.yml:2: lanes.count: expected a whole number from 0 to 64, got "65"`,

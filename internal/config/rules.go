@@ -17,7 +17,7 @@ var ruleFields = []string{"proto", "port", "code", "host", "group", "groups", "c
 var ruleRemarks = []string{"comment", "description", "desc", "note", "name"}
 
 func rule(v value) (Rule, error) {
-	o, err := ruleObject(v)
+	o, err := narrowingObject(v, "rule", ruleFields...)
 	if err != nil {
 		return Rule{}, err
 	}
@@ -50,18 +50,18 @@ func rule(v value) (Rule, error) {
 	return r, o.err()
 }
 
-// ruleObject refuses a field that would be lost, since each one narrows the rule.
-func ruleObject(v value) (*object, error) {
+// narrowingObject reads a rule or a cap. It refuses a field that would be lost, since each one narrows what that applies to.
+func narrowingObject(v value, noun string, fields ...string) (*object, error) {
 	if v.kind != yaml.MappingNode {
-		return v.object(ruleFields...)
+		return v.object(fields...)
 	}
 	for name, field := range v.entries() {
 		switch {
 		case slices.Contains(ruleRemarks, name.text), strings.HasPrefix(name.text, "x-"):
-		case !slices.Contains(ruleFields, name.text):
-			field.refuseUnknown(nearest(name.text, ruleFields))
+		case !slices.Contains(fields, name.text):
+			field.refuseUnknown(nearest(name.text, fields))
 		case field.replaces != nil:
-			field.record(field.errorf(`is given twice in one rule: is the "- " that starts the next rule missing?`))
+			field.record(field.errorf(`is given twice in one %[1]s: is the "- " that starts the next %[1]s missing?`, noun))
 		}
 	}
 	return &object{value: v, fields: maps.Clone(v.fields)}, nil

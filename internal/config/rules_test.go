@@ -121,11 +121,14 @@ func TestRemoteAndLocalAllowLists(t *testing.T) {
 func TestChecksAgainstTheCertificate(t *testing.T) {
 	networks := []netip.Prefix{cidr("10.0.0.5/24")}
 	for text, want := range map[string][2]string{ // a warning, an error
-		"tun: {unsafe_routes: [{route: 10.0.0.0/8, via: 10.0.0.1}]}":  {"", "<nil>"},
-		"tun: {unsafe_routes: [{route: 10.0.0.0/25, via: 10.0.0.1}]}": {"", "c.yml:1: tun.unsafe_routes: 10.0.0.0/25 is inside"},
-		"tun: {unsafe_routes: [{route: 1.0.0.0/8, via: 10.9.0.1}]}":   {"gateway 10.9.0.1 is outside", "<nil>"},
-		"tun: {routes: [{route: 10.0.0.0/16, mtu: 500}]}":             {"", "is outside the overlay"},
-		"static_host_map: {10.9.0.1: 'a:1'}":                          {"10.9.0.1 is outside", "<nil>"},
+		"tun: {unsafe_routes: [{route: 10.0.0.0/8, via: 10.0.0.1}]}":                                                        {"", "<nil>"},
+		"tun: {unsafe_routes: [{route: 10.0.0.0/25, via: 10.0.0.1}]}":                                                       {"", "c.yml:1: tun.unsafe_routes: 10.0.0.0/25 is inside"},
+		"tun: {unsafe_routes: [{route: 1.0.0.0/8, via: 10.9.0.1}]}":                                                         {"gateway 10.9.0.1 is outside", "<nil>"},
+		"tun: {routes: [{route: 10.0.0.0/16, mtu: 500}]}":                                                                   {"", "is outside the overlay"},
+		"listen: {rate_caps: {range: 10.0.0.0/24, rate: 1 Mbit}}":                                                           {"", "c.yml:1: listen.rate_caps: 10.0.0.0/24 is inside the overlay"},
+		"listen: {rate_caps: {range: 10.0.0.0/8, rate: 1 Mbit}}":                                                            {"", "<nil>"},
+		"listen: {rate_caps: {range: 1.2.0.0/16, rate: 1 Mbit}}\ntun: {unsafe_routes: [{route: 1.0.0.0/8, via: 10.0.0.1}]}": {"is an unsafe route's", "<nil>"},
+		"static_host_map: {10.9.0.1: 'a:1'}":                                                                                {"10.9.0.1 is outside", "<nil>"},
 	} {
 		warnings, err := mustParse(t, text).CheckOverlay(networks)
 		wantWarning(t, warnings, want[0])

@@ -66,7 +66,7 @@ func (f *File) validateStats(r *report) {
 }
 
 // CheckOverlay checks the addresses and routes against the networks of this host's certificate.
-// It returns warnings, and an error if the routes cannot be installed.
+// It returns warnings, and an error if the routes cannot be installed, or a cap could never apply.
 func (f *File) CheckOverlay(networks []netip.Prefix) ([]Problem, error) {
 	var r report
 	inside := func(a netip.Addr, bits int) bool {
@@ -77,8 +77,9 @@ func (f *File) CheckOverlay(networks []netip.Prefix) ([]Problem, error) {
 			r.warn(f.Problem("static_host_map", "%s is outside this host's overlay %v", h.Addr, networks))
 		}
 	}
+	f.checkCaps(&r, networks)
 	if f.Config.Tun.Disabled {
-		return r.warnings, nil
+		return r.warnings, r.err()
 	}
 	if f.Config.shutsOutDNS(networks) {
 		r.warn(f.Problem("lighthouse.serve_dns", "no peer can ask it over the overlay: add {proto: udp, port: %d, host: any} to firewall.inbound, "+
@@ -100,6 +101,22 @@ func (f *File) CheckOverlay(networks []netip.Prefix) ([]Problem, error) {
 		}
 	}
 	return r.warnings, r.err()
+}
+
+// checkCaps looks for a range of inner addresses. A cap goes by the address that datagrams are sent to.
+func (f *File) checkCaps(r *report, networks []netip.Prefix) {
+	const instead = "A cap goes by the peers' real addresses, which 'laneway status' shows"
+	for _, c := range f.Config.Listen.RateCaps {
+		for _, capped := range c.Ranges {
+			covers := func(p netip.Prefix) bool { return p.Contains(capped.Addr()) && p.Bits() <= capped.Bits() }
+			routed := func(u UnsafeRoute) bool { return u.Install && u.Prefix.Bits() > 0 && covers(u.Prefix) }
+			if slices.ContainsFunc(networks, covers) {
+				r.fail(f.Problem("listen.rate_caps", "%s is inside the overlay %v, so it would limit nothing. %s", capped, networks, instead))
+			} else if slices.ContainsFunc(f.Config.Tun.UnsafeRoutes, routed) {
+				r.warn(f.Problem("listen.rate_caps", "%s is an unsafe route's, and what goes there by a gateway is not limited. %s", capped, instead))
+			}
+		}
+	}
 }
 
 // shutsOutDNS reports whether the DNS server listens on the overlay, where no rule admits a query.

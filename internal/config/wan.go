@@ -68,7 +68,7 @@ func rateCaps(v value) ([]RateCap, error) {
 		return p, err
 	}
 	return oneOrMore(func(v value) (c RateCap, err error) {
-		o, err := v.object("range", "rate")
+		o, err := narrowingObject(v, "cap", "range", "rate")
 		if err != nil {
 			return c, err
 		}
