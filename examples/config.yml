@@ -12,12 +12,12 @@ pki:
 
 # Where to find the hosts that have a fixed address: overlay address, then real addresses.
 static_host_map:
-  "10.42.0.1": ["192.0.2.1:4242"]
+  "10.76.0.1": ["192.0.2.1:4242"]
 
 lighthouse:
   # A lighthouse tells hosts where the others are. On one, set this to true and leave hosts empty.
   am_lighthouse: false
-  hosts: ["10.42.0.1"]
+  hosts: ["10.76.0.1"]
   # Example: keep container bridges out of the addresses that this host advertises.
   #local_allow_list:
   #  interfaces:
@@ -49,7 +49,7 @@ tun:
   # Example: reach a network behind a gateway whose certificate lists it.
   #unsafe_routes:
   #  - route: 172.16.1.0/24
-  #    via: 10.42.0.9
+  #    via: 10.76.0.9
 
 # Whatever no rule allows is dropped. Replies to an allowed packet pass.
 firewall:

@@ -39,7 +39,7 @@ func revokeAtOldNebula(t *testing.T, edit string, restart bool) error {
 	daemon := start(old, nebula+" -config old")
 	start(lost, "laneway -config lost")
 	start(lost, "laneway fleet serve")
-	ping := func() error { return try("ping -c 1 -W 0.5 10.42.0.1") }
+	ping := func() error { return try("ping -c 1 -W 0.5 10.76.0.1") }
 	logged := func(text string) error { return try("grep -q '" + text + "' log") }
 	eventually(t, ping)
 

@@ -106,7 +106,7 @@ func TestFleetPage(t *testing.T) {
 	spot.runCloudInit(strings.Replace(read(t, "../examples/cloud-init.yml"), "TOKEN", token, 1))
 	spot.reach(render)
 
-	ssh := "timeout 1 bash -c '</dev/tcp/10.42.255.254/22'"
+	ssh := "timeout 1 bash -c '</dev/tcp/10.76.255.254/22'"
 	if _, err := north.try(ssh); err == nil {
 		t.Error("a new host has a port open")
 	}
@@ -127,15 +127,15 @@ func TestFleetPage(t *testing.T) {
 	nebula, err := binaries.Binary(binaries.Latest)
 	check(t, err)
 	check(t, os.WriteFile("/proc/"+spot.init+"/root/usr/bin/nebula", []byte(read(t, nebula)), 0o755))
-	spot.write("/etc/laneway/fleet.yml", north.run("laneway fleet export 10.42.255.253"))
+	spot.write("/etc/laneway/fleet.yml", north.run("laneway fleet export 10.76.255.253"))
 	spot.write("/etc/laneway/port.yml", "listen: {port: 4242}")
 	spot.run("systemctl stop laneway; systemd-run --unit nebula " +
 		regexp.MustCompile("(?s)\n## Rollback\n.*?`(nebula -config [^`]+)`").FindStringSubmatch(read(t, "../docs/migrating.md"))[1])
-	north.await("ping -c 1 -W 0.5 10.42.255.253")
-	render.write("/etc/laneway/static.yml", `static_host_map: {10.42.255.253: ["`+spot.Endpoint().String()+`"]}`)
+	north.await("ping -c 1 -W 0.5 10.76.255.253")
+	render.write("/etc/laneway/static.yml", `static_host_map: {10.76.255.253: ["`+spot.Endpoint().String()+`"]}`)
 	render.run("rm /etc/laneway/fleet.yml; systemctl restart laneway")
 	eventually(t, func() error {
-		if _, err := render.try("ping -c 1 -W 0.5 10.42.255.253"); err == nil {
+		if _, err := render.try("ping -c 1 -W 0.5 10.76.255.253"); err == nil {
 			t.Fatal("Nebula lets the revoked host in")
 		}
 		_, err := spot.try("journalctl -u nebula | grep 'certificate is in the block list'")

@@ -20,7 +20,7 @@ type peerFilter struct {
 }
 
 func (f *peerFilter) attach(cmd *cobra.Command) {
-	cmd.Flags().StringSliceVar(&f.match, "match", nil, "only peers whose name or address fits a `PATTERN`, such as 'render-*' or 10.42.1.0/24")
+	cmd.Flags().StringSliceVar(&f.match, "match", nil, "only peers whose name or address fits a `PATTERN`, such as 'render-*' or 10.76.1.0/24")
 	cmd.Flags().StringSliceVar(&f.groups, "group", nil, "only peers in every `GROUP` given")
 	cmd.Flags().StringVar(&f.runs, "runs", "", "only peers whose RUNS is `WHAT`: nebula, laneway, or a version of Laneway")
 	cmd.Flags().BoolVar(&f.problems, "problems", false, "only peers that have a problem")

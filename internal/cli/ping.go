@@ -32,7 +32,7 @@ PEER is an overlay address, or a name that this host or a Laneway lighthouse
 knows. A tunnel is made if there is none. A Nebula peer has only the base.
 
 The exit status is 1 if nothing was answered. With --json, each round is one line.`,
-		Example:           "  laneway ping 10.42.0.7\n  laneway ping render-17 -c 20 --interval 100ms",
+		Example:           "  laneway ping 10.76.0.7\n  laneway ping render-17 -c 20 --interval 100ms",
 		Args:              oneArgument(aPeer),
 		ValidArgsFunction: r.completePeer,
 	}, func(cmd *cobra.Command, c *api.Client, args []string) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 
@@ -18,6 +19,7 @@ import (
 
 // addressBook hands out overlay addresses above all those in use, so that a retired host's is not reused.
 type addressBook struct {
+	chosen  bool // by --network
 	network netip.Prefix
 	last    netip.Addr
 	hosts   []member
@@ -37,11 +39,11 @@ type member struct {
 }
 
 func (o *initOptions) addressBook(cmd *cobra.Command, ca *pki.Signer, certs []neighbour, firstRun bool) (*addressBook, error) {
-	asked, err := netip.ParsePrefix(o.network)
+	asked, err := o.askedNetwork(cmd)
 	if err != nil {
-		return nil, fmt.Errorf("--network: %q is not a network such as 10.42.0.0/16", o.network)
+		return nil, err
 	}
-	book := &addressBook{network: asked.Masked()}
+	book := &addressBook{network: asked.Masked(), chosen: cmd.Flags().Changed("network")}
 	// During a change of CA the hosts are the next one's, and after it a revoked host is the last one's.
 	var others []member
 	for _, c := range certs {
@@ -62,7 +64,7 @@ func (o *initOptions) addressBook(cmd *cobra.Command, ca *pki.Signer, certs []ne
 	if len(networks) > 0 {
 		book.network = overlayOf(networks)
 	}
-	if cmd.Flags().Changed("network") && book.network != asked.Masked() {
+	if book.chosen && book.network != asked.Masked() {
 		return nil, fmt.Errorf("--network: the hosts in %s already use %s", o.dir, book.network)
 	}
 	book.last = book.network.Addr()
@@ -75,6 +77,34 @@ func (o *initOptions) addressBook(cmd *cobra.Command, ca *pki.Signer, certs []ne
 		}
 	}
 	return book, nil
+}
+
+func (o *initOptions) askedNetwork(cmd *cobra.Command) (netip.Prefix, error) {
+	if !cmd.Flags().Changed("network") {
+		local, _ := net.InterfaceAddrs() // the hosts' own status names any overlap
+		return defaultNetwork(local), nil
+	}
+	asked, err := netip.ParsePrefix(o.network)
+	if err != nil {
+		return asked, fmt.Errorf("--network: %q is not a network such as 10.76.0.0/16", o.network)
+	}
+	return asked, nil
+}
+
+// defaultNetwork returns the first of some networks that has none of this machine's addresses.
+// They keep clear of the defaults of k3s and RKE2 (10.42), Podman (10.88), Kubernetes (10.96, 10.244) and Tailscale (100.64).
+func defaultNetwork(local []net.Addr) (network netip.Prefix) {
+	for second := byte(76); second < 88; second++ {
+		network = netip.PrefixFrom(netip.AddrFrom4([4]byte{10, second}), 16)
+		used := slices.ContainsFunc(local, func(a net.Addr) bool {
+			own, _ := netip.ParsePrefix(a.String())
+			return network.Contains(own.Addr())
+		})
+		if !used {
+			break
+		}
+	}
+	return network
 }
 
 // overlayOf returns the network that most hosts share, and the widest if several tie,
@@ -101,6 +131,13 @@ func (b *addressBook) addFleet(ctx context.Context, fleet *admin.Admin, names []
 		return err
 	}
 	b.rules = *rules
+	if len(b.hosts) == 0 && !b.chosen { // so no file says which network the fleet has
+		trust, err := store.Read(ctx, fleet.Store, (*store.Tx).Trust)
+		if err != nil {
+			return err
+		}
+		b.network, b.last = trust.Network, trust.Network.Addr()
+	}
 	hosts, err := fleet.Hosts(ctx)
 	b.fleet, b.taken, b.reserved = hosts, map[netip.Addr]bool{}, map[string]netip.Addr{}
 	for _, h := range hosts {

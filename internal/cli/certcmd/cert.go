@@ -100,7 +100,7 @@ func ParseNetworks(flag, list string) ([]netip.Prefix, error) {
 	for _, item := range SplitList(list) {
 		p, err := netip.ParsePrefix(item)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %q is not an address with a prefix length, such as 10.42.0.1/16", flag, item)
+			return nil, fmt.Errorf("%s: %q is not an address with a prefix length, such as 10.76.0.1/16", flag, item)
 		}
 		networks = append(networks, p)
 	}

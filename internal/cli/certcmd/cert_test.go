@@ -136,7 +136,7 @@ func TestRefusalsLeaveNoFiles(t *testing.T) {
 		"ca --name x --encrypt":             passphraseVariable,
 		"ca --name x --version 3":           "no certificate version 3",
 		"sign --name b":                     "--networks is required",
-		"sign --name b --networks 10.0.0.2": "such as 10.42.0.1/16",
+		"sign --name b --networks 10.0.0.2": "such as 10.76.0.1/16",
 		"verify --ca other.crt --crt a.crt": "could not find ca",
 		"print --path a.key":                "a.key: PEM block 1",
 

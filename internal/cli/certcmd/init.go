@@ -67,7 +67,7 @@ Hosts answer ping and nothing else, unless you pass --allow.`,
 	f.StringSliceVar(&o.allow, "allow", nil, "what other hosts may reach on these: tcp/PORT, udp/PORT, tcp/FIRST-LAST, or any")
 	f.BoolVar(&o.stripe, "stripe", false, "set lanes.stripe, so that one connection from these hosts fills every path")
 	f.StringVar(&o.dir, "dir", ".", "the network's directory")
-	f.StringVar(&o.network, "network", "10.42.0.0/16", "the overlay's addresses (first run only)")
+	f.StringVar(&o.network, "network", "", "the overlay's addresses: 10.76.0.0/16, or the next that this machine does not use (first run only)")
 	f.UintVar(&o.version, "cert-version", 2, "certificate format; Nebula 1.9 and earlier need 1 (first run only)")
 	f.DurationVar(&o.duration, "duration", defaultCALifetime, "how long the authority and its hosts are valid (first run only)")
 	return cmd

@@ -20,7 +20,7 @@ func TestASecondInitWaitsForAFirstThatMadeTheDirectory(t *testing.T) {
 		time.Sleep(100 * time.Microsecond)
 	}
 	out := ours(plainInit).must(t, "--dir farm --lighthouse 192.0.2.1 h59 late")
-	if err := <-first; err != nil || !strings.Contains(out, "late.yml: 10.42.0.61\n") {
+	if err := <-first; err != nil || !strings.Contains(out, "late.yml: 10.76.0.61\n") {
 		t.Errorf("the first run: %v; the second: %s", err, out)
 	}
 }
@@ -31,7 +31,7 @@ func TestInitFinishesAHostThatAKilledRunLeftHalfMade(t *testing.T) {
 	run.must(t, "--lighthouse 192.0.2.1 a b")
 	want := directory(t)["b.crt"]
 	_ = os.Remove("b.crt")
-	if out := run.must(t, "--lighthouse 192.0.2.1 c"); !strings.Contains(out, "10.42.0.3") || directory(t)["b.crt"] != "" {
+	if out := run.must(t, "--lighthouse 192.0.2.1 c"); !strings.Contains(out, "10.76.0.3") || directory(t)["b.crt"] != "" {
 		t.Errorf("b's address is given again, or b was not named and has a .crt: %s", out)
 	}
 	if run.must(t, "--lighthouse 192.0.2.1 a b"); directory(t)["b.crt"] != want {

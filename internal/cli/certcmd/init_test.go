@@ -2,6 +2,7 @@ package certcmd
 
 import (
 	"errors"
+	"net"
 	"net/netip"
 	"os"
 	"slices"
@@ -57,6 +58,25 @@ func TestInitWritesAWorkingNetwork(t *testing.T) {
 	}
 }
 
+func TestTheDefaultNetworkIsNoneThatTheMachineUses(t *testing.T) {
+	for local, want := range map[string]string{"10.42.0.1/24": "10.76.0.0/16", "10.76.3.1/24": "10.77.0.0/16"} {
+		ip, network, _ := net.ParseCIDR(local)
+		if got := defaultNetwork([]net.Addr{&net.IPNet{IP: ip, Mask: network.Mask}}); got.String() != want {
+			t.Errorf("beside %s it is %v, want %s", local, got, want)
+		}
+	}
+}
+
+func TestANetworkKeepsTheAddressesOfAnEarlierDefault(t *testing.T) {
+	t.Chdir(t.TempDir())
+	run := ours(plainInit)
+	run.must(t, "--lighthouse 192.0.2.1 --network 10.42.0.0/16 alpha")
+	run.must(t, "--lighthouse 192.0.2.1 beta")
+	if text, err := os.ReadFile("beta.yml"); err != nil || !strings.Contains(string(text), "10.42.0.2") {
+		t.Errorf("%v:\n%s", err, text)
+	}
+}
+
 func TestInitRefusalsLeaveNoFiles(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for line, want := range map[string]string{
@@ -64,7 +84,7 @@ func TestInitRefusalsLeaveNoFiles(t *testing.T) {
 		"--lighthouse 192.0.2.1:0 a":                  "not an address",
 		"--lighthouse 192.0.2.300 a":                  "not an address",
 		"--lighthouse 0.0.0.0:4242 a":                 "real address",
-		"--lighthouse 10.42.3.4 a":                    "choose another --network",
+		"--lighthouse 10.76.3.4 a":                    "choose another --network",
 		"--lighthouse 2001:db8::1 ../a":               "cannot be a host's name",
 		"--lighthouse lh.example.com a a":             "a is named twice",
 		"--lighthouse lh1,lh2 a":                      "no host is there to be it",
@@ -100,18 +120,18 @@ func TestInitRefusesFirstRunFlagsThatItCannotObey(t *testing.T) {
 
 func TestInitKeepsItsNetworkBesideHostsThatCertSigned(t *testing.T) {
 	for signed, want := range map[string]string{
-		"10.42.5.1/24":  "10.42.5.2/16",
-		"10.42.0.9/32":  "10.42.0.10/16",
-		"10.99.0.1/16":  "10.42.0.3/16",
-		"fd00::9/64":    "10.42.0.3/16",
-		"10.42.0.20/16": "10.42.0.21/16",
+		"10.76.5.1/24":  "10.76.5.2/16",
+		"10.76.0.9/32":  "10.76.0.10/16",
+		"10.99.0.1/16":  "10.76.0.3/16",
+		"fd00::9/64":    "10.76.0.3/16",
+		"10.76.0.20/16": "10.76.0.21/16",
 	} {
 		t.Chdir(t.TempDir())
 		ours(plainInit).must(t, "--lighthouse 192.0.2.1 alpha beta")
 		ourCert.must(t, "sign --name odd --networks "+signed)
 		ours(plainInit).must(t, "--lighthouse 192.0.2.1 gamma")
 		text, err := os.ReadFile("gamma.yml")
-		if err != nil || !strings.Contains(string(text), want) || !strings.Contains(string(text), `hosts: ["10.42.0.1"]`) {
+		if err != nil || !strings.Contains(string(text), want) || !strings.Contains(string(text), `hosts: ["10.76.0.1"]`) {
 			t.Errorf("beside %s, want %s and the first lighthouse: %v\n%.200s", signed, want, err, text)
 		}
 	}
@@ -126,7 +146,7 @@ func TestInitDoesNotReuseTheAddressOfAHostThatWasNotRenewed(t *testing.T) {
 	ourCert.must(t, "ca --name Next")
 	ourCert.must(t, "renew --old-ca old.pem alpha.crt")
 	ours(plainInit).must(t, "--lighthouse 192.0.2.1 gamma")
-	if text, err := os.ReadFile("gamma.yml"); err != nil || !strings.Contains(string(text), "10.42.0.3/16") {
+	if text, err := os.ReadFile("gamma.yml"); err != nil || !strings.Contains(string(text), "10.76.0.3/16") {
 		t.Errorf("want the address after the lost host's: %v\n%.100s", err, text)
 	}
 }
@@ -138,8 +158,8 @@ func FuzzInitFlags(f *testing.F) {
 	f.Add("lighthouse.example", "any")
 	f.Fuzz(func(t *testing.T, address, allow string) {
 		l, badLighthouse := parseLighthouse(address)
-		l.Overlay = netip.MustParseAddr("10.42.0.1")
-		host := hostFile{Name: "a", Network: netip.MustParsePrefix("10.42.0.2/16"), Lighthouses: []lighthouse{l}, CA: "a", Cert: "b", Key: "c"}
+		l.Overlay = netip.MustParseAddr("10.76.0.1")
+		host := hostFile{Name: "a", Network: netip.MustParsePrefix("10.76.0.2/16"), Lighthouses: []lighthouse{l}, CA: "a", Cert: "b", Key: "c"}
 		var badAllow error
 		if host.Inbound, badAllow = parseAllow([]string{allow}); badLighthouse != nil || badAllow != nil {
 			return

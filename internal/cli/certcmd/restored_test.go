@@ -42,13 +42,13 @@ func TestInitWithNoFleetGivesNoAddressTwiceInASnapshot(t *testing.T) {
 	if err := errors.Join(os.CopyFS("snapshot", os.DirFS("farm")), os.Remove("snapshot/"+stampFile)); err != nil {
 		t.Fatal(err)
 	}
-	const second = ".yml: 10.42.0.2"
+	const second = ".yml: 10.76.0.2"
 	if out := run.must(t, "--dir farm --lighthouse 192.0.2.1 since"); !strings.Contains(out, second) {
 		t.Fatal(out)
 	}
 	var twice error
 	if out, _ := run("--dir snapshot --lighthouse 192.0.2.1 after"); strings.Contains(out, second) {
-		twice = errors.New("10.42.0.2 is given twice")
+		twice = errors.New("10.76.0.2 is given twice")
 	}
 	knownbug.Always(t, "restored-directory-readmits", twice)
 }

@@ -88,7 +88,7 @@ func TestACertificateThatEndsWithItsCAHoldsUpNoOther(t *testing.T) {
 func TestRenewReadsNothingUntilItHasTheDirectory(t *testing.T) {
 	t.Chdir(t.TempDir())
 	ours(plainInit).must(t, "--lighthouse 192.0.2.1 --groups admin demoted lost")
-	ourCert.must(t, "sign --name demoted --networks 10.42.0.1/16 --in-pub demoted.crt --out-crt next")
+	ourCert.must(t, "sign --name demoted --networks 10.76.0.1/16 --in-pub demoted.crt --out-crt next")
 	lost := fingerprintIn(t, "lost.crt")
 	lock, err := safefile.Lock(".")
 	if err != nil {
@@ -113,7 +113,7 @@ func TestEveryCertificateStaysOnRecord(t *testing.T) {
 	run := ourCert
 	ours(plainInit).must(t, "--lighthouse 192.0.2.1 a")
 	had := []string{fingerprintIn(t, "a.crt")}
-	for _, line := range []string{"renew --duration 1h a.crt", "sign --name a --networks 10.42.0.1/16"} {
+	for _, line := range []string{"renew --duration 1h a.crt", "sign --name a --networks 10.76.0.1/16"} {
 		run.must(t, line)
 		had = append(had, fingerprintIn(t, "a.crt"))
 		_, _ = os.Remove("a.crt"), os.Remove("a.yml")

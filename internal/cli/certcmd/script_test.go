@@ -80,7 +80,7 @@ func TestInitTakesGroupsAndLighthousesAndCanRunTwice(t *testing.T) {
 	south, _ := loadHost(t, "south")
 	r2, id := loadHost(t, "r2")
 	got := fmt.Sprint(south.Lighthouse.AmLighthouse, south.Listen.Port, r2.StaticHosts, r2.Lighthouse.Hosts, id.Newest().Groups())
-	if want := "true 4243 [{10.42.0.1 [192.0.2.1:4242]} {10.42.0.2 [192.0.2.2:4243]}] [10.42.0.1 10.42.0.2] [render eu]"; got != want {
+	if want := "true 4243 [{10.76.0.1 [192.0.2.1:4242]} {10.76.0.2 [192.0.2.2:4243]}] [10.76.0.1 10.76.0.2] [render eu]"; got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 

@@ -41,7 +41,7 @@ there and pass the public half as --in-pub.
 It warns if a certificate beside the new one, or beside the authority, has the same address.
 The certificate is also added to ` + issuedFile + ` beside the authority, where revocation finds it.
 In a fleet's directory it is first recorded in the database, which needs 'laneway fleet serve' to be running.`,
-		Example: "  laneway cert sign --name render7 --networks 10.42.0.7/16 --groups render",
+		Example: "  laneway cert sign --name render7 --networks 10.76.0.7/16 --groups render",
 		Args:    onlyFlags("name", "networks"),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
@@ -69,7 +69,7 @@ func (o *signOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	if len(t.Networks) == 0 {
-		return errors.New("--networks lists no address, such as 10.42.0.7/16")
+		return errors.New("--networks lists no address, such as 10.76.0.7/16")
 	}
 	ca, err := openAuthority(cmd, o.caCert, o.caKey)
 	if err != nil {

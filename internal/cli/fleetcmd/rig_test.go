@@ -189,6 +189,9 @@ func (r *rig) file(name string) string { return filepath.Join(r.dir, name) }
 
 func (r *rig) init(args ...string) {
 	r.t.Helper()
+	if _, err := os.Stat(r.file("ca.crt")); err != nil { // a first run
+		args = append([]string{"--network", "10.42.0.0/16"}, args...)
+	}
 	r.must(append([]string{"init", "--dir", r.dir, "--lighthouse", "192.0.2.1"}, args...)...)
 }
 
