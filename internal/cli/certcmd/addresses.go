@@ -39,7 +39,7 @@ type member struct {
 }
 
 func (o *initOptions) addressBook(cmd *cobra.Command, ca *pki.Signer, certs []neighbour, firstRun bool) (*addressBook, error) {
-	asked, err := o.askedNetwork(cmd)
+	asked, err := o.askedNetwork(cmd, ca.Cert.Networks())
 	if err != nil {
 		return nil, err
 	}
@@ -79,10 +79,16 @@ func (o *initOptions) addressBook(cmd *cobra.Command, ca *pki.Signer, certs []ne
 	return book, nil
 }
 
-func (o *initOptions) askedNetwork(cmd *cobra.Command) (netip.Prefix, error) {
+// askedNetwork returns --network, or a default. allowed has the networks that the CA is limited to, if any.
+func (o *initOptions) askedNetwork(cmd *cobra.Command, allowed []netip.Prefix) (netip.Prefix, error) {
 	if !cmd.Flags().Changed("network") {
 		local, _ := net.InterfaceAddrs() // the hosts' own status names any overlap
-		return defaultNetwork(local), nil
+		network := defaultNetwork(local)
+		covers := func(p netip.Prefix) bool { return p.Contains(network.Addr()) && p.Bits() <= network.Bits() }
+		if len(allowed) > 0 && !slices.ContainsFunc(allowed, covers) {
+			return allowed[0], nil
+		}
+		return network, nil
 	}
 	asked, err := netip.ParsePrefix(o.network)
 	if err != nil {
