@@ -50,7 +50,12 @@ A packet for the host's own address went straight to the device. But DNAT may se
 A host that does not forward pays one atomic load for each write. One that does pays a parse and a lookup, and a question for each flow every 10 s. A SYN goes straight in, as nothing can follow it until it has arrived.
 Any other first packet has no entry yet, so it takes the forwarder. The second waits until that is written, and asks. With conntrack not loaded there is no NAT, and no question. Protocols that cannot be looked up, such as GRE and IP in IP, take the forwarder.
 
-COST
+Four local transfers of 3 s showed no cost, though only a large one could have shown. These are three runs in turn, on four cores of a very busy VM. The script's flow had 0 of 12,000 out of order.
+
+| The receiver | Before, Gbit/s | After | Before, Gbit for a core-second | After |
+|---|---|---|---|---|
+| Does not forward | 6.6, 8.5, 9.4 | 6.0, 8.0, 10.2 | 3.1, 3.6, 3.3 | 3.2, 3.2, 3.6 |
+| Forwards, with a DNAT rule | 6.3, 8.0, 7.7 | 7.8, 9.9, 7.0 | 3.7, 3.0, 3.0 | 3.3, 3.5, 2.9 |
 
 ## A move to other cores
 
