@@ -11,6 +11,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/offload"
 	"laneway/internal/packet"
+	"laneway/internal/repair"
 	"laneway/internal/shape"
 	"laneway/internal/wire"
 )
@@ -26,6 +27,8 @@ type (
 // capped is packets of one flow, each with its virtio header, or else frames that a relay passes on.
 type capped struct {
 	packets [][]byte
+	// buffer, unless nil, holds the only packet. It is lent to the thread that sends that, and is otherwise left to the collector.
+	buffer *repair.Buffer
 	// joined is how many more segments than one the first packet stands for.
 	joined int
 	// fragments says that the packets are of one datagram, which is lost with any of them.
@@ -72,7 +75,7 @@ type cappedDatagram struct {
 
 func (o *Outbound) pushDatagram() {
 	if d := &o.datagram; d.flow != nil {
-		o.plane.push(d.capped, d.began)
+		o.enqueue(d.capped, d.began)
 		*d = cappedDatagram{}
 	}
 }
@@ -153,6 +156,11 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 	} else {
 		return true
 	}
+	// Fragments take their turn together, so none passes.
+	if c != nil && !it.Info.FirstFragment && !it.Info.LaterFragment && o.capping.Passes(f.backlog, c, len(it.Data), now) {
+		it.passesCap = true
+		return false
+	}
 	// A refused packet must take no room. It is judged again as it leaves, and only then if its flow's tunnel may have been replaced.
 	if c != nil && (t != f.tunnel || f.version == o.plane.peers.version.Load()) && !o.allow(it, f, t, now) {
 		return true
@@ -173,8 +181,9 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 		return true
 	}
 	if len(it.Data) <= c.Quantum() || it.Segments() == 1 {
-		batch.packets, batch.joined = [][]byte{slices.Clone(raw)}, it.Segments()-1
-		o.plane.push(batch, now)
+		batch.buffer = o.pages.take(raw)
+		batch.packets, batch.joined = [][]byte{batch.buffer.Bytes[:len(raw)]}, it.Segments()-1
+		o.enqueue(batch, now)
 		return true
 	}
 	o.cutter.Reset(&it.Super, false)
@@ -183,25 +192,25 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 		for i := range batch.packets {
 			batch.packets[i] = slices.Concat(offload.Plain(o.cutter.Next())...)
 		}
-		o.plane.push(batch, now)
+		o.enqueue(batch, now)
 	}
 	return true
 }
 
 // holdsFrames is holds for the frames that a relay passes on through r.
-func (p *Plane) holdsFrames(all caps, r *Relay, channel uint8, frames [][]byte, now mono.Time) bool {
+func (w *writer) holdsFrames(all caps, r *Relay, channel uint8, frames [][]byte, now mono.Time) bool {
 	q := r.capped
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.via.Store(r)
 	c := capOn(all, r.hop.route())
 	q.backlogs = append(q.backlogs, make([]*backlog, max(0, int(channel)+1-len(q.backlogs)))...)
-	if !shape.Join(&q.backlogs[channel], c, now) {
-		return p.dropCapped(len(frames))
-	}
-	// Frames that wait are sent one by one, from one thread, which on a busy host falls behind far below the rate.
-	if b := q.backlogs[channel]; c != nil && b.Cap() == c && b.Passes(sizeOf(frames), now) {
+	if size := sizeOf(frames); c != nil && w.capping.Passes(q.backlogs[channel], c, size, now) {
+		w.capping.Use(size)
 		return false
+	}
+	if !shape.Join(&q.backlogs[channel], c, now) {
+		return w.plane.dropCapped(len(frames))
 	}
 	c = q.backlogs[channel].Cap()
 	for i := 0; c != nil && i < len(frames); i++ {
@@ -209,7 +218,7 @@ func (p *Plane) holdsFrames(all caps, r *Relay, channel uint8, frames [][]byte, 
 		if h, err := wire.ParseHeader(frames[i]); err != nil || carriesData(h) {
 			batch.stale = now.Add(frameLife)
 		}
-		p.push(batch, now)
+		w.enqueue(batch, now)
 	}
 	return c != nil
 }
@@ -226,8 +235,11 @@ func sizeOf(packets [][]byte) (size int) {
 	return size
 }
 
-func (p *Plane) push(batch capped, now mono.Time) {
+func (w *writer) enqueue(batch capped, now mono.Time) {
+	p := w.plane
+	w.capping.Settle() // what has passed comes first
 	if due := p.timers.caps.Push(batch.backlog, batch.peer, batch, sizeOf(batch.packets), batch.stale, now); due != mono.Never {
+		w.capping.Queued(batch.backlog.Cap())
 		p.cfg.Alarm(due)
 	} else {
 		p.dropCapped(len(batch.packets) + batch.joined)

@@ -1,45 +1,40 @@
 package plane_test
 
 import (
-	"net/netip"
 	"testing"
 
-	"laneway/internal/config"
 	"laneway/internal/offload/offloadtest"
+	"laneway/internal/packet/packettest"
 	"laneway/internal/plane"
 )
 
+// BenchmarkCap takes one read from the device to the network, with no kernel, under no cap and under one that it never reaches.
 func BenchmarkCap(b *testing.B) {
-	for _, kind := range []string{"none", "capped"} {
-		b.Run(kind, func(b *testing.B) {
-			own, timer := 0, 0
-			w, p := newPair(b, true, func(_ *config.Firewall, c *plane.Config) {
-				c.NewIO = func() plane.IO {
-					return funcIO{send: func(_ int, g []plane.GSOBatch) {
-						for _, x := range g {
-							timer += len(x.Data)
-						}
-					}}
-				}
-			})
-			if kind == "capped" {
-				p.a.SetCaps([]config.RateCap{{Ranges: []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}, Rate: 100e9}})
+	for _, c := range []struct {
+		name          string
+		small, capped bool
+	}{{"small/none", true, false}, {"small/capped", true, true}, {"bulk/none", false, false}, {"bulk/capped", false, true}} {
+		b.Run(c.name, func(b *testing.B) {
+			w, p := newPair(b, true)
+			if c.capped {
+				p.a.SetCaps(capAt(100e9, p.b))
 			}
-			out := p.a.NewOutbound(funcIO{send: func(_ int, g []plane.GSOBatch) {
-				for _, x := range g {
-					own += len(x.Data)
-				}
-			}})
-			reads, q := queue{offloadtest.Super(tcp(portOf(p.a.v6, 1), portOf(p.b.v6, openPort), 1, noise(60000)), 1300)}, new(queue)
+			sent := 0
+			out := p.a.NewOutbound(funcIO{send: func(int, []plane.GSOBatch) { sent++ }})
+			src, dst := portOf(p.a.v6, 1), portOf(p.b.v6, openPort)
+			reads, q := queue{offloadtest.Super(tcp(src, dst, 1, noise(60000)), 1300)}, new(queue)
+			if c.small {
+				reads = queue{offloadtest.Plain(packettest.UDP(src, dst, noise(64)))}
+			}
 			b.ReportAllocs()
 			for b.Loop() {
 				*q, w.now = reads, w.now.Add(100_000)
 				_, _, _ = out.Take(p.a.ingress, q, w.now)
 				out.Flush(w.now)
-				p.a.Expire(w.now)
 			}
-			b.ReportMetric(float64(own)/float64(b.N), "ownB/op")
-			b.ReportMetric(float64(timer)/float64(b.N), "timerB/op")
+			if sent < b.N {
+				b.Fatalf("%d of %d were sent", sent, b.N)
+			}
 		})
 	}
 }

@@ -146,6 +146,7 @@ func TestASendersFullTableKeepsTheFlowsThatWaitInACap(t *testing.T) {
 	for range flows {
 		newStream(p.a, p.b).send(each)
 	}
+	w.flow() // the few that the cap had room for
 	brief := newStream(p.a, free)
 	for n := range 1 << 17 { // twice what the table holds
 		brief.src, brief.dst = netip.AddrPortFrom(p.a.v4, uint16(n)), netip.AddrPortFrom(free.v4, openPort+uint16(n>>16))

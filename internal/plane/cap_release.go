@@ -10,8 +10,14 @@ import (
 
 // releaseCapped sends what the caps allow, and returns when they will allow more.
 func (o *Outbound) releaseCapped(now mono.Time) mono.Time {
-	return o.plane.timers.caps.Release(o.plane.signal, func(batch capped) { o.sendCapped(batch, now) }, now)
+	return o.plane.timers.caps.Release((*capSink)(o), now)
 }
+
+// capSink is an Outbound as the sink of a cap.
+type capSink Outbound
+
+func (s *capSink) Order(batch capped, now mono.Time) { (*Outbound)(s).stampCapped(batch, now) }
+func (s *capSink) Send(now mono.Time)                { (*Outbound)(s).flush(now) }
 
 // emptyCaps sends what the caps would within shape.Grace, and returns the rest to the gates, which are handed over.
 func (p *Plane) emptyCaps(now mono.Time) {
@@ -20,15 +26,16 @@ func (p *Plane) emptyCaps(now mono.Time) {
 	}
 	p.timers.caps.Abandon(func(batch capped) {
 		if batch.continuesDatagram() {
-			p.timers.out.sendCapped(batch, now)
+			p.timers.out.stampCapped(batch, now)
+			p.timers.out.flush(now)
 		} else if batch.relay != nil || !p.returnToGate(batch, now) {
 			p.dropCapped(len(batch.packets))
 		}
 	}, now)
 }
 
-// signal marks a batch's first packet, or drops it and returns its length.
-func (p *Plane) signal(batch capped) (rest capped, dropped int) {
+// Signal marks a batch's first packet, or drops it and returns its length.
+func (s *capSink) Signal(batch capped) (rest capped, dropped int) {
 	first := batch.packets[0]
 	if batch.relay == nil && packet.ECN(first[offload.HeaderLen:]) != packet.NotECT {
 		packet.SetECN(first[offload.HeaderLen:], packet.CE)
@@ -38,12 +45,13 @@ func (p *Plane) signal(batch capped) (rest capped, dropped int) {
 	if batch.fragments {
 		n = len(batch.packets)
 	}
-	p.dropCapped(n + batch.joined)
+	s.plane.dropCapped(n + batch.joined)
 	dropped, batch.packets = sizeOf(batch.packets[:n]), batch.packets[n:]
 	return batch, dropped
 }
 
-func (o *Outbound) sendCapped(batch capped, now mono.Time) {
+// stampCapped is Take for a batch whose wait is over. A relay's frames have no stamp, and leave at once.
+func (o *Outbound) stampCapped(batch capped, now mono.Time) {
 	defer batch.backlog.Done()
 	if batch.relay != nil {
 		o.sendCappedFrame(batch, now)
@@ -52,13 +60,13 @@ func (o *Outbound) sendCapped(batch capped, now mono.Time) {
 	o.lock(batch.queue)
 	if !o.plane.peers.shut(batch.peer, now) || batch.continuesDatagram() || !o.plane.returnToGate(batch, now) {
 		o.releasing = batch.backlog
+		o.pages.lend(batch.queue, batch.buffer)
 		for _, b := range batch.packets {
 			o.admit(batch.queue, b, now)
 		}
 		o.releasing = nil
 	}
 	o.Stamp()
-	o.Flush(now)
 }
 
 func (o *Outbound) sendCappedFrame(batch capped, now mono.Time) {

@@ -113,6 +113,9 @@ func (in *Inbound) Commit(now mono.Time) Delivered {
 		in.plane.notify(e)
 	}
 	in.handshakes = nil
+	if in.capping.Owes() {
+		in.capping.Release((*capSink)(in.outbound()), now)
+	}
 	return in.delivered
 }
 
@@ -382,7 +385,8 @@ func (in *Inbound) forward(now mono.Time) {
 
 // forwardOn sends another host's frames through onward, or leaves them with a rate cap.
 func (in *Inbound) forwardOn(onward *Relay, channel uint8, frames [][]byte, now mono.Time) {
-	if caps := in.plane.caps.Load(); caps == nil || !in.plane.holdsFrames(*caps, onward, channel, frames, now) {
+	if caps := in.plane.caps.Load(); caps == nil || !in.holdsFrames(*caps, onward, channel, frames, now) {
+		in.capping.Settle()
 		in.frame(onward, channel, frames, now)
 		in.awaitHop(now)
 	}

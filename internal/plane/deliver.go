@@ -153,10 +153,7 @@ func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time
 		reply = packet.AppendEchoReply(make([]byte, offload.HeaderLen), b, info)
 	}
 	if len(reply) > offload.HeaderLen {
-		if in.answers == nil {
-			in.answers = p.NewOutbound(in.io)
-		}
-		in.answers.answer(cmp.Or(p.peers.primary(t.addrs[0]), t), reply, now)
+		in.outbound().answer(cmp.Or(p.peers.primary(t.addrs[0]), t), reply, now)
 	}
 	return false
 }

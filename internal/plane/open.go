@@ -30,7 +30,7 @@ type Inbound struct {
 	delivery
 	streamReader
 	queries queries
-	// answers sends the firewall's rejects, and the answers to pings that there is no device for.
+	// answers sends the firewall's rejects, the answers to pings that there is no device for, and what a cap releases.
 	answers *Outbound
 	unframing
 	frameReader
@@ -64,6 +64,13 @@ type datagram struct {
 
 // NewInbound returns the state for one thread.
 func (p *Plane) NewInbound(io IO) *Inbound { return &Inbound{writer: writer{plane: p, io: io}} }
+
+func (in *Inbound) outbound() *Outbound {
+	if in.answers == nil {
+		in.answers = in.plane.NewOutbound(in.io)
+	}
+	return in.answers
+}
 
 // Open unseals, in place, a GSO batch that one read returned. It must stay
 // untouched until Commit. The stamp is as in Event.

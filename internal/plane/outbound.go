@@ -59,6 +59,7 @@ type item struct {
 	generation uint64
 	wait       wire.Wait
 	framing    framing
+	passesCap  bool
 	tail       tail.Plan
 	slice      int // the longest body, for the framings that slice
 	group      int // in Outbound.groups; -1 if the item is dropped
@@ -128,6 +129,7 @@ func (o *Outbound) Full() bool {
 // Stamp gives what was gathered its place in the order. Flush must follow.
 func (o *Outbound) Stamp() {
 	o.pushDatagram()
+	o.capping.Settle()
 	o.reserve()
 	o.planStreams()
 	for _, q := range o.locked {
@@ -136,8 +138,15 @@ func (o *Outbound) Stamp() {
 	o.locked, o.used, o.packets = o.locked[:0], 0, 0
 }
 
-// Flush seals and sends what Take read.
+// Flush seals and sends what Take read. If some of that waits at a cap, it also sends a share of what is due there.
 func (o *Outbound) Flush(now mono.Time) {
+	o.flush(now)
+	if o.capping.Owes() {
+		o.capping.Release((*capSink)(o), now)
+	}
+}
+
+func (o *Outbound) flush(now mono.Time) {
 	groups := o.groups
 	o.send(now)
 	o.pages.release()
@@ -217,6 +226,9 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	if o.releasing != nil && !o.releasing.Leave(capOn(*caps, f.leg.dataPath()), len(it.Data), now) {
 		o.plane.dropCapped(it.Segments())
 		return
+	}
+	if it.passesCap {
+		o.capping.Use(len(it.Data))
 	}
 	if f.stream == nil {
 		f.planTail(it, now)

@@ -18,7 +18,7 @@
 //
 // A thread that holds one of these locks takes only later ones. experiments/lock-order lists the pairs that tests take.
 //
-//  1. holdTimers.expiring, early, ownSender: each guards an Inbound or Outbound that no thread owns.
+//  1. holdTimers.expiring, early, ownSender: each guards an Inbound or Outbound that no thread owns. Then a cap's turn to release.
 //  2. A channel's entry in frameGuard, under which its frames are opened or forwarded.
 //  3. receiver, then repair.Receiver, then repair.Reassembly, then ranking or a flow's entry in guard.
 //  4. A queue's Ingress, then peerStreams.

@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/seal"
+	"laneway/internal/shape"
 	"laneway/internal/turn"
 	"laneway/internal/wire"
 )
@@ -97,6 +98,7 @@ type writer struct {
 	inner [][]byte // scratch, for the datagrams of a relayed batch
 	// framedOn took this thread's last relay frames.
 	framedOn *sender
+	capping  shape.Thread[capped]
 	streamWriter
 }
 

@@ -1,6 +1,8 @@
 package plane
 
 import (
+	"slices"
+
 	"laneway/internal/offload"
 	"laneway/internal/repair"
 )
@@ -71,6 +73,26 @@ func (p *readPages) record(s *offload.Super) repair.Record {
 	return repair.Copy(s, s.Data, s.SliceSegment())
 }
 
+// take returns a buffer that begins with a packet of the batch, and outlasts that. It copies only one that was not read into its own.
+func (p *readPages) take(raw []byte) *repair.Buffer {
+	if last := len(p.lent) - 1; last >= 0 && &p.lent[last].Bytes[0] == &raw[0] {
+		b := p.lent[last]
+		p.lent = slices.Delete(p.lent, last, last+1)
+		return b
+	}
+	b := repair.NewBuffer(len(raw))
+	copy(b.Bytes, raw)
+	return b
+}
+
+// lend precedes packets of a locked queue that were read for an earlier batch. b is what take returned for them, or nil.
+func (p *readPages) lend(q *Ingress, b *repair.Buffer) {
+	p.queue = q
+	if b != nil {
+		p.lent = append(p.lent, b)
+	}
+}
+
 func (p *readPages) release() {
 	for _, b := range p.lent {
 		b.Release()
@@ -79,5 +101,5 @@ func (p *readPages) release() {
 		p.spare.Release()
 	}
 	clear(p.lent)
-	p.lent, p.spare = p.lent[:0], nil
+	p.lent, p.spare, p.queue = p.lent[:0], nil, nil
 }

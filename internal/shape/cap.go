@@ -27,8 +27,10 @@ const (
 type Cap[B any] struct {
 	config.RateCap
 	*Queue[B]
-	mu     sync.Mutex
-	listed bool // in a Waiting
+	// releasing is held from taking a batch out of the Queue until it has its place in its flow's order.
+	releasing sync.Mutex
+	mu        sync.Mutex
+	listed    bool // in a Waiting
 }
 
 // Caps is the caps that are in force.
@@ -97,11 +99,6 @@ func (b *Backlog[B]) Cap() *Cap[B] {
 // Empty reports whether none of the flow's batches is waiting.
 func (b *Backlog[B]) Empty() bool { return b == nil || b.waiting.Load() == 0 }
 
-// Passes reports whether bytes of the flow may leave at once, since none of it waits and its cap has room. They are then counted as by Leave.
-func (b *Backlog[B]) Passes(bytes int, now mono.Time) bool {
-	return b.Empty() && b.cap.hasSpare(bytes, now) && b.Leave(b.cap, bytes, now)
-}
-
 // Done says that a released batch has its place in the order, so that later packets cannot pass it.
 func (b *Backlog[B]) Done() { b.waiting.Add(-1) }
 
@@ -139,11 +136,36 @@ func (w *Waiting[B]) Push(b *Backlog[B], peer netip.Addr, batch B, size int, sta
 	return due
 }
 
-// Release gives send the batches that the caps allow, and returns when they will allow more. Signal is as in Queue.Pop.
-func (w *Waiting[B]) Release(signal func(B) (rest B, dropped int), send func(B), now mono.Time) mono.Time {
+// Sink is one thread's way to send what a cap releases.
+type Sink[B any] interface {
+	// Signal is as in Queue.Pop.
+	Signal(B) (rest B, dropped int)
+	// Order gives a batch its place among its flow's packets. One thread at a time does so for a cap.
+	Order(B, mono.Time)
+	// Send follows each Order, and does the costly rest beside any other threads.
+	Send(mono.Time)
+}
+
+// releaseOne reports whether a batch was due. It unlocks c.releasing, which the caller has locked.
+func (c *Cap[B]) releaseOne(sink Sink[B], now mono.Time) bool {
+	if c.Due() > now.Add(capEarly) {
+		c.releasing.Unlock()
+		return false
+	}
+	sink.Order(c.Pop(now, sink.Signal), now)
+	c.releasing.Unlock()
+	sink.Send(now)
+	return true
+}
+
+// Release sends the batches that the caps allow and that no Thread has, and returns when they will allow more.
+func (w *Waiting[B]) Release(sink Sink[B], now mono.Time) mono.Time {
 	return w.list.Expire(func(c *Cap[B]) mono.Time {
-		for i := 0; i < capTurn && c.Due() <= now.Add(capEarly); i++ {
-			send(c.Pop(now, signal))
+		for range capTurn {
+			c.releasing.Lock()
+			if !c.releaseOne(sink, now) {
+				break
+			}
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()

@@ -10,6 +10,16 @@ import (
 	"laneway/internal/shape"
 )
 
+// sink takes batches that are their own sizes.
+type sink struct {
+	signal func(bytes int) (rest, dropped int)
+	order  func(bytes int)
+}
+
+func (s sink) Signal(bytes int) (rest, dropped int) { return s.signal(bytes) }
+func (s sink) Order(bytes int, _ mono.Time)         { s.order(bytes) }
+func (sink) Send(mono.Time)                         {}
+
 // A fast flow can keep the thread that releases it behind, so that its backlog never empties by itself.
 func TestAFlowSoonStopsQueueingAtACapThatIsGone(t *testing.T) {
 	var waiting shape.Waiting[int]
@@ -45,7 +55,7 @@ func TestACapMakesUpOnlyForTimeInWhichPacketsWaited(t *testing.T) {
 			waiting.Push(backlog, netip.Addr{}, size, size, mono.Never, now)
 		}
 		now, sent := now.Add(late), 0
-		waiting.Release(nil, func(bytes int) { backlog.Leave(c, bytes, now); sent++ }, now)
+		waiting.Release(sink{order: func(bytes int) { backlog.Leave(c, bytes, now); sent++ }}, now)
 		if sent != want {
 			t.Errorf("after an idle minute and an alarm %v late, %d packets left at once, want %d", late, sent, want)
 		}
@@ -67,8 +77,17 @@ func signalsAtHalfTheRate(gap time.Duration) (signals int) {
 		now := mono.Start.Add(elapsed)
 		waiting.Push(backlog, netip.Addr{}, size, size, mono.Never, now)
 		if elapsed%gap == 0 {
-			waiting.Release(drop, func(bytes int) { backlog.Leave(c, bytes, now) }, now)
+			waiting.Release(sink{drop, func(bytes int) { backlog.Leave(c, bytes, now) }}, now)
 		}
 	}
 	return signals
+}
+
+func TestAThreadWithAnOldTimeStillFindsTheCapsRoom(t *testing.T) {
+	c, now := shape.Caps[int]{}.Update([]config.RateCap{{Rate: 1e9}})[0], mono.Start.Add(time.Minute)
+	c.Charge(1000, now)
+	var preempted shape.Thread[int]
+	if !preempted.Passes(nil, c, 1000, now.Add(-10*time.Millisecond)) {
+		t.Error("its packet must wait at an idle cap")
+	}
 }

@@ -40,6 +40,8 @@ type Queue[B any] struct {
 	paced mono.Time
 	// owed is the same again at the least share of the rate, and so when the next batch may leave however much is charged.
 	owed mono.Time
+	// latest is the latest time that any thread has brought. One that has been off its core brings an older.
+	latest mono.Time
 	// busy is when the queue last ceased to be empty.
 	busy mono.Time
 	// full is until when the queue counts as Full.
@@ -188,26 +190,32 @@ func (q *Queue[B]) Full(now mono.Time) bool {
 }
 
 // Charge counts bytes that have been sent, whether or not they were queued.
-func (q *Queue[B]) Charge(bytes int, now mono.Time) { q.advance(&q.free, bytes, now) }
+func (q *Queue[B]) Charge(bytes int, now mono.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.advance(&q.free, bytes, now)
+}
 
-// Pace counts bytes that have left the queue. It keeps the queue to its rate while they are held up on their way to Charge.
+// Pace counts bytes that have left or passed the queue. It keeps the queue to its rate while they are held up on their way to Charge.
 func (q *Queue[B]) Pace(bytes int, now mono.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	q.advance(&q.paced, bytes, now)
 	q.advance(&q.owed, leastShare*bytes, now)
 }
 
 func (q *Queue[B]) advance(clock *mono.Time, bytes int, now mono.Time) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
+	q.latest = max(q.latest, now)
 	took := time.Duration(float64(bytes) / q.rate * float64(time.Second))
 	*clock = min(max(*clock, q.usableSince(now)).Add(took), now.Add(maxDebt))
 }
 
-// hasSpare reports whether the unused time covers all that waits, and so many bytes more.
-func (q *Queue[B]) hasSpare(bytes int, now mono.Time) bool {
+// spare returns how many bytes the unused time covers, beside all that waits.
+func (q *Queue[B]) spare(now mono.Time) int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return now.Sub(max(q.free, q.paced, q.usableSince(now))).Seconds()*q.rate >= float64(q.held+bytes)
+	now = max(now, q.latest)
+	return int(now.Sub(max(q.free, q.paced, q.usableSince(now))).Seconds()*q.rate) - q.held
 }
 
 // usableSince returns from when unused time may be made up for. Time in which batches waited went unused only

@@ -19,4 +19,6 @@ A host's own packets also still wait for the timer, and lost up to 33 there.
 A reload that changes the rate makes that worse. Beside twelve busy loops and a simulation on four cores, `packets-changed-cap-drops` lost up to 780 datagrams as `rate_cap`, in 10 runs of 14. 316aa351 lost up to 611, in 9 of 14.
 With no change of rate each lost at most one, and without the loops none in 8 runs. By reading, `shape.Join` drops a flow's packets once its old cap has taken over 50 ms to empty. No fix was tried.
 
+**Since then** [the threads that fill a cap also release it](../caps-on-workers.md), and a host's own packets pass one that has room. The runs on starved cores were not repeated.
+
 **Tests,** in `internal/plane`. `TestFramesWithinARelaysCapDoNotWaitForItsTimer` covers the fix. `TestARelayWithALateTimerDropsNothingFarBelowItsCap` is an expected failure for what is left. The same timer paces what goes to a Nebula, so most of its losses count as `pacing`. With a prompt timer it loses nothing.
