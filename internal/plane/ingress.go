@@ -37,8 +37,6 @@ type Ingress struct {
 	last       *flow
 	fragments  fragment.Table
 	unfinished unfinished
-	stranded   stranded
-	shut       shutWindows
 	withheld   withheld
 	adopting   int // see adoptReads
 	supers     superPackets
@@ -130,8 +128,7 @@ func (q *Ingress) sweep(now mono.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.last = nil
-	q.stranded.sweep(now)
-	q.shut.sweep(&q.withheld, now)
+	q.withheld.Sweep(now)
 	maps.DeleteFunc(q.flows, func(_ packet.Flow, f *flow) bool {
 		return !f.waits() && (now.Sub(f.seen) > ingressFlowIdle || f.tunnel == nil || f.tunnel.removed.Load())
 	})

@@ -278,13 +278,7 @@ func (p *Plane) Inherit(saved *handover.State) {
 // SaveStranded lists the stranded segments of a Plane that has stopped.
 func (p *Plane) SaveStranded(now mono.Time) (saved []handover.Stranded) {
 	for queue, q := range p.allIngresses() {
-		for flow, last := range q.stranded {
-			s := handover.Stranded{Flow: flow, Seq: last.seq, Queue: uint8(queue), Age: now.Sub(last.sent)}
-			if w := q.withheld.flows[flow]; w != nil {
-				s.Retry = w.reads[0]
-			}
-			saved = append(saved, s)
-		}
+		saved = q.withheld.Save(saved, uint8(queue), now)
 	}
 	return saved
 }
@@ -293,9 +287,8 @@ func (p *Plane) SaveStranded(now mono.Time) (saved []handover.Stranded) {
 func (p *Plane) InheritStranded(saved []handover.Stranded, now mono.Time) {
 	for _, s := range saved {
 		q := p.Ingress(int(s.Queue))
-		q.stranded.put(s.Flow, strandedSegment{s.Seq, now.Add(-s.Age)})
-		if s.Retry != nil {
-			p.withholdRetry(q, s.Flow, s.Retry, now)
+		if q.withheld.Inherit(s, now) {
+			p.watchWithheld(q, now)
 		}
 	}
 }

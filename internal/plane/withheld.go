@@ -1,88 +1,85 @@
 package plane
 
 import (
-	"bytes"
 	"net/netip"
+	"slices"
 	"time"
 
 	"laneway/internal/mono"
-	"laneway/internal/offload"
 	"laneway/internal/packet"
+	"laneway/internal/withhold"
 )
 
-// Some TCP segments are not repeated for up to two minutes if they are lost: a late retry (outage.go), and the update that opens a
-// shut window (reopening.go). A sealed one cannot go again on another tunnel, since it may have arrived.
-// So such a segment is withheld, unsealed, until its peer has been heard.
+// hearingTime is how long a busy peer has to be heard without a test.
+const hearingTime = 10 * time.Millisecond
 
-const (
-	// maxWithheld bounds the flows that wait in one queue. Any more leave at once.
-	maxWithheld = 1024
-	// maxFollowers is how many bare acknowledgements may wait behind each segment. Linux ends a connection after nine keepalives.
-	maxFollowers = 16
-	// A withheld segment is looked at after a part in withheldChecks of its age, within these bounds.
-	withheldChecks                     = 8
-	minWithheldCheck, maxWithheldCheck = 2 * time.Millisecond, 100 * time.Millisecond
-	// hearingTime is how long a busy peer has to be heard without a test.
-	hearingTime = 10 * time.Millisecond
-)
-
-// withheld has the segments of one queue that wait. The queue's lock guards it.
+// withheld has the segments of one queue that wait until their peers have been heard.
 type withheld struct {
-	flows  map[packet.Flow]*withheldSegment
+	withhold.Queue[hearing]
 	listed bool // in holdTimers
 	// due is when to look at them again. It may be read with no lock.
 	due mono.Instant
 }
 
-type withheldSegment struct {
-	// reads is the segment, and then the acknowledgements that must not pass it.
-	reads [][]byte
-	seq   uint32
-	// retry says that it is one, and not a window update.
-	retry bool
+// hearing is how far a segment has got with that.
+type hearing struct {
 	// By caughtUp, unless that is 0, the sockets had yielded all that came before it was read.
-	read, caughtUp mono.Time
+	caughtUp mono.Time
 	// tested is the tunnel that has been reported as unheard for it, and cleared is that tunnel's count from just before.
 	tested  *Tunnel
 	cleared uint32
 }
 
-// withholds takes each packet that q yields, and reports whether it has kept it. If not, what its flow had withheld has left.
-func (o *Outbound) withholds(q *Ingress, raw []byte, now mono.Time) bool {
-	ip := raw[min(len(raw), offload.HeaderLen):]
-	a, bare := packet.ParseAck(ip)
-	watched := len(q.shut) > 0 || len(q.stranded) > 0
-	mayMatter := bare && a.Window == 0 || watched && packet.IsTCP(ip)
-	var info packet.Info
-	if !mayMatter || packet.Parse(ip, &info) != nil || info.LaterFragment {
-		return false
+// SetSuspect says whether t's peer may be out of reach.
+func (t *Tunnel) SetSuspect(suspect bool) {
+	if t.suspect.Swap(suspect) && !suspect {
+		t.cleared.Add(1)
 	}
-	w := q.withheld.flows[info.Flow]
-	if w != nil && bare && len(w.reads) <= maxFollowers && (w.retry || q.shut.isKeepalive(info.Flow, a, w)) {
-		w.reads = append(w.reads, bytes.Clone(raw))
-		return true
-	}
-	if !bare && o.withholdsRetry(q, &info, raw, now) {
-		return true
-	}
-	o.admitWithheld(q, info.Flow, now)
-	return o.withholdsUpdate(q, info.Flow, a, bare, raw, now)
 }
 
-// withhold begins a flow's wait, unless too many wait already. It replaces what the flow had withheld.
-func (p *Plane) withhold(q *Ingress, flow packet.Flow, w *withheldSegment) bool {
-	s := &q.withheld
-	if s.flows[flow] == nil && len(s.flows) >= maxWithheld {
-		return false
+// Suspect returns what SetSuspect was last given.
+func (t *Tunnel) Suspect() bool { return t.suspect.Load() }
+
+// noteStranded takes a packet for a peer that may be out of reach.
+func (o *Outbound) noteStranded(q *Ingress, it *item, now mono.Time) {
+	if !o.pastGate() {
+		q.withheld.Stranded(&it.Super, now)
 	}
-	if s.flows == nil {
-		s.flows = map[packet.Flow]*withheldSegment{}
+}
+
+// withholds takes each packet that q yields, and reports whether it has kept it. If not, what its flow had withheld has left.
+func (o *Outbound) withholds(q *Ingress, raw []byte, now mono.Time) bool {
+	v := q.withheld.Offer(raw, (*reach)(o.plane), now)
+	o.admitAll(q, v.First, now)
+	if v.Begins {
+		o.plane.drop(DropNoTunnel, v.Dropped)
+		o.plane.watchWithheld(q, now)
 	}
-	s.flows[flow] = w
-	p.timers.withheld.Add(q, &s.listed)
-	s.due.Set(w.read.Add(minWithheldCheck))
-	p.cfg.Alarm(s.due.Get())
-	return true
+	return v.Kept
+}
+
+func (p *Plane) watchWithheld(q *Ingress, now mono.Time) {
+	p.timers.withheld.Add(q, &q.withheld.listed)
+	q.withheld.due.Set(now.Add(withhold.FirstCheck))
+	p.cfg.Alarm(q.withheld.due.Get())
+}
+
+// reach is a Plane as withhold.Routes.
+type reach Plane
+
+func (r *reach) OutOfReach(flow packet.Flow) bool {
+	via, others, routed := r.routes.Load().Lookup(&flow)
+	return routed && !r.answers(via) && !slices.ContainsFunc(others, r.answers)
+}
+
+func (r *reach) OnePeer(flow packet.Flow) bool {
+	_, others, routed := r.routes.Load().Lookup(&flow)
+	return routed && len(others) == 0
+}
+
+func (r *reach) answers(addr netip.Addr) bool {
+	t := r.peers.primary(addr)
+	return t != nil && !t.Suspect()
 }
 
 // ReviewWithheld follows an answer from t's peer, and has every segment looked at without delay.
@@ -94,14 +91,10 @@ func (t *Tunnel) ReviewWithheld(now mono.Time) {
 	}
 }
 
-// admitWithheld ends a flow's wait, if it has one.
-func (o *Outbound) admitWithheld(q *Ingress, flow packet.Flow, now mono.Time) {
-	if w := q.withheld.flows[flow]; w != nil {
-		delete(q.withheld.flows, flow)
-		for _, raw := range w.reads {
-			o.admit(q, raw, now)
-			o.packets++
-		}
+func (o *Outbound) admitAll(q *Ingress, reads [][]byte, now mono.Time) {
+	for _, raw := range reads {
+		o.admit(q, raw, now)
+		o.packets++
 	}
 }
 
@@ -114,25 +107,8 @@ func (o *Outbound) releaseWithheld(stopping bool, now mono.Time) mono.Time {
 			return due
 		}
 		o.lock(q)
-		due := mono.Never
-		for flow, w := range s.flows {
-			switch age := now.Sub(w.read); {
-			case w.retry && stopping:
-			case w.retry && age > retryMemory: // its connection has ended, or another would have replaced it
-				delete(s.flows, flow)
-				o.plane.drop(DropNoTunnel, len(w.reads))
-			case o.Full():
-				due = now
-			case stopping || age > updateLife || o.plane.reachesFlow(&flow, w, q, now):
-				delete(q.shut, flow)
-				o.admitWithheld(q, flow, now)
-			default:
-				due = min(due, now.Add(min(max(age/withheldChecks, minWithheldCheck), maxWithheldCheck)))
-			}
-		}
-		if len(s.flows) == 0 {
-			s.flows = nil
-		}
+		due, dropped := s.Review(withheldSender{o, q}, stopping, now)
+		o.plane.drop(DropNoTunnel, dropped)
 		s.listed = due != mono.Never
 		s.due.Set(due)
 		o.Stamp()
@@ -141,19 +117,28 @@ func (o *Outbound) releaseWithheld(stopping bool, now mono.Time) mono.Time {
 	})
 }
 
-// reachesFlow reports whether w need wait no longer: its peer has been heard, another gateway can stand in, or its route is gone.
-func (p *Plane) reachesFlow(flow *packet.Flow, w *withheldSegment, q *Ingress, now mono.Time) bool {
-	via, others, routed := p.routes.Load().Lookup(flow)
-	if !routed || p.reaches(via, w, q, now) || p.anyAnswers(others) {
+// withheldSender is the withhold.Sender for a queue that is locked.
+type withheldSender struct {
+	*Outbound
+	queue *Ingress
+}
+
+func (s withheldSender) Send(reads [][]byte, now mono.Time) { s.admitAll(s.queue, reads, now) }
+
+// Reaches is true once the flow's peer has been heard, another gateway can stand in, or its route is gone.
+func (s withheldSender) Reaches(flow packet.Flow, w *withhold.Segment[hearing], now mono.Time) bool {
+	p := s.plane
+	via, others, routed := p.routes.Load().Lookup(&flow)
+	if !routed || p.reaches(via, w.Read, &w.Hearing, s.queue, now) || slices.ContainsFunc(others, (*reach)(p).answers) {
 		return true
 	}
-	p.callStandIns(via, others, q, now)
+	p.callStandIns(via, others, s.queue, now)
 	return false
 }
 
-// reaches reports whether peer has been heard since w was read. If not, it has that peer called or tested.
-func (p *Plane) reaches(peer netip.Addr, w *withheldSegment, q *Ingress, now mono.Time) bool {
-	if w.caughtUp == 0 && p.timers.unread.Extend(w.read, now) <= now {
+// reaches reports whether peer has been heard since a segment was read. If not, it has that peer called or tested.
+func (p *Plane) reaches(peer netip.Addr, read mono.Time, w *hearing, q *Ingress, now mono.Time) bool {
+	if w.caughtUp == 0 && p.timers.unread.Extend(read, now) <= now {
 		w.caughtUp = now
 	}
 	t := p.await(peer, q, gated{}, now)
