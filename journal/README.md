@@ -41,6 +41,8 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 | [The window](window-controller.md) | What paces a lane |
 | [Striping](striping.md) | One connection on every path, as a switch |
 | [Threads](threading.md), [workers](workers.md) | One worker carries a batch from read to write, and few run |
+| [Rate caps](caps-on-workers.md) | A packet passes a cap that has room, and the threads that fill one release it |
+| [The leaves of `plane`](leaves-of-plane.md) | State that needs no tunnel lives below the pipeline, which stays whole |
 | [Rooflines](cpu-rooflines.md) | What stands between the data path and the hardware's limit |
 | [Crowds](crowds.md), [control shards](control-shards.md) | Clients must not make a slow server slower |
 | [Each mechanism alone](mechanisms-alone.md) | What the doubtful ones gain |

@@ -173,7 +173,7 @@ A tunnel that went through it moves to its successor, or ends. A busy one is the
 ### TCP's last segment
 
 TCP that is new, or has just been silent, may have a timeout of seconds. For each such flow the plane keeps the last sealed datagram, its
-*tail*, and a failover sends that again on the new path, so that TCP finds the loss at once (`plane/tail_loss.go`). The bytes are the same, so the replay window admits one copy.
+*tail*, and a failover sends that again on the new path, so that TCP finds the loss at once (package `tail`). The bytes are the same, so the replay window admits one copy.
 A tail that met a loss, or whose lane then left a path that was in trouble or proves to have lost data, also goes again, with back-off for 2.5 s, unless its flow sends more.
 A tail is always a whole segment. One that does not fit the path MTU goes again in parts (`plane/repeat.go`).
 Toward Nebula repeats are only for the data of a flow that resumed with data, as a retry does. One goes if a test that left 100 ms after it has been answered, and nothing of its connection has come.
