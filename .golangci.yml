@@ -70,13 +70,15 @@ linters:
             - {pkg: laneway/internal/fleet, desc: *later}
         linux:
           list-mode: lax
-          files: ["!$test", "**/internal/**", *proof, *wiring, *fleet, &linux "!**/internal/{tun,udp,nic,nldump,affinity,pump,upgrade,dns,statedir}/**"]
+          files: ["!$test", "**/internal/**", *proof, *wiring, *fleet, &linux "!**/internal/{tun,udp,nic,nldump,affinity,pump,netstack,proxy,upgrade,dns,statedir}/**"]
           deny:
             - {pkg: laneway/internal/tun, desc: *later}
             - {pkg: laneway/internal/udp, desc: *later}
             - {pkg: laneway/internal/nic, desc: *later}
             - {pkg: laneway/internal/affinity, desc: *later}
             - {pkg: laneway/internal/pump, desc: *later}
+            - {pkg: laneway/internal/netstack, desc: *later}
+            - {pkg: laneway/internal/proxy, desc: *later}
             - {pkg: laneway/internal/upgrade, desc: *later}
             - {pkg: laneway/internal/dns, desc: *later}
             - {pkg: laneway/internal/statedir, desc: *later}
@@ -133,7 +135,7 @@ linters:
       - {path: internal/plane/inherit.go, text: Home}
       - {path: internal/handover/state.go, text: Home}
       - {path: internal/offload/virtio.go, text: home}
-      - {source: XDG_CACHE_HOME, linters: [misspell]}
+      - {source: "XDG_(CACHE|CONFIG)_HOME", linters: [misspell]}
 
 formatters:
   enable:

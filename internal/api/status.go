@@ -48,7 +48,8 @@ type Host struct {
 	Name         string         `json:"name"`
 	Version      string         `json:"version"`
 	Networks     []netip.Prefix `json:"networks"`
-	Device       string         `json:"device"` // empty under tun.disabled
+	Device       string         `json:"device"` // empty under tun.disabled or userspace.enabled
+	Userspace    bool           `json:"userspace,omitempty"`
 	MTU          int            `json:"mtu"`
 	Listen       netip.AddrPort `json:"listen"`
 	LanePorts    int            `json:"lane_ports"`

@@ -129,7 +129,8 @@ func newRoot(version string) *cobra.Command {
 	}
 	group("look", "Look at a running daemon:", newStatus(), newTop(), newFlows(), newPing(), newDoctor(), newProfile())
 	group("change", "Change a running daemon:", newReload(), newUpgrade(), newClose(), newCtl())
-	group("setup", "Set up a host:", certcmd.Init(fleetcmd.OpenToSign), fleetcmd.Join(), fleetcmd.Fleet(), certcmd.Cert(fleetcmd.OpenToSign))
+	group("use", "Reach the overlay with no TUN device:", newNC())
+	group("setup", "Set up a host:", certcmd.Init(fleetcmd.OpenToSign), fleetcmd.Join(), fleetcmd.Run(), fleetcmd.Fleet(), certcmd.Cert(fleetcmd.OpenToSign))
 	root.AddCommand(newMan(version), newRestoreDevice())
 	return root
 }

@@ -105,6 +105,8 @@ func drawHost(p *page, s *api.Status) {
 	device := "no device"
 	if h.Device != "" {
 		device = fmt.Sprintf("%s, MTU %d", h.Device, h.MTU)
+	} else if h.Userspace {
+		device = fmt.Sprintf("user space, MTU %d", h.MTU)
 	}
 	p.line(text(bold, h.Name), textf(plain, "  %s (%s)  UDP %s%s  laneway %s, up %s",
 		list(h.Networks), device, h.Listen, roles, h.Version, units.Seconds(h.UptimeSeconds)))

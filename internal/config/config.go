@@ -25,6 +25,7 @@ type Config struct {
 	PreferredRanges []netip.Prefix
 	Relay           Relay
 	Tun             Tun
+	Userspace       Userspace
 	Handshakes      Handshakes
 	Timers          Timers
 	Tunnels         Tunnels

@@ -7,12 +7,14 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-// Redacted returns the merged files as YAML, for showing to an operator. It hides inline PEM and
+// Redacted returns the merged files as YAML, for showing to an operator. It hides inline PEM, the password and
 // whatever looks like a key. It leaves out unknown and inert keys, since nobody knows what they hold.
 func (f *File) Redacted() string {
 	root := &node{kind: yaml.MappingNode, fields: map[string]*node{}}
 	for _, s := range append(settings(&Config{}), new(legacy).settings()...) {
-		if v, ok := f.found[s.key]; ok {
+		if v, ok := f.found[s.key]; ok && s.key == passwordKey {
+			graft(root, s.key, v.withText(hidden).node)
+		} else if ok {
 			graft(root, s.key, v.node)
 		}
 	}

@@ -172,6 +172,9 @@ func (f *File) fold(old legacy) {
 	if !old.tunOffloads {
 		c.Tun.TSO, c.Tun.USO = false, false
 	}
+	if c.Userspace.Enabled {
+		c.Tun.Disabled = false
+	}
 	if c.Relay.AmRelay {
 		c.Relay.Relays, c.Relay.UseRelays = nil, false
 	}

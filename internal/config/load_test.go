@@ -26,7 +26,7 @@ var (
 	sha  = strings.Repeat("ab", 32)
 
 	compare = cmp.Options{
-		cmpopts.EquateComparable(netip.Addr{}, netip.Prefix{}), cmpopts.EquateEmpty(),
+		cmpopts.EquateComparable(netip.Addr{}, netip.Prefix{}, netip.AddrPort{}), cmpopts.EquateEmpty(),
 		cmp.Exporter(func(t reflect.Type) bool { return t.PkgPath() == "laneway/internal/config" }),
 	}
 )
@@ -96,6 +96,11 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 				{cidr("0.0.0.0/0"), []Gateway{{ip("10.0.0.8"), 3}, {ip("10.0.0.9"), 1}}, 1200, 100, false},
 			},
 			UseSystemRouteTable: true, SystemRouteTableBufferSize: 4096,
+		},
+		Userspace: Userspace{
+			Enabled: true, SOCKS5: netip.MustParseAddrPort("127.0.0.1:1080"), HTTPProxy: netip.MustParseAddrPort("0.0.0.0:3128"), Password: hidden,
+			Forward: []PortMap{{netip.MustParseAddrPort("127.0.0.1:8445"), HostPort{"files-a", 445}, false}},
+			Expose:  []PortMap{{netip.MustParseAddrPort("[::]:53"), HostPort{"127.0.0.1", 5353}, true}},
 		},
 		Handshakes: Handshakes{50 * time.Millisecond, 20},
 		Timers:     Timers{2 * time.Second, 3 * time.Second, 4 * time.Second},

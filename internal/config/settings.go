@@ -108,6 +108,13 @@ func settings(c *Config) []setting {
 		fixed("tun.uso", &c.Tun.USO, boolean),
 		fixed("tun.steering", &c.Tun.Steering, boolean),
 
+		fixed("userspace.enabled", &c.Userspace.Enabled, boolean),
+		live("userspace.socks5", &c.Userspace.SOCKS5, listener),
+		live("userspace.http_proxy", &c.Userspace.HTTPProxy, listener),
+		live(passwordKey, &c.Userspace.Password, password),
+		live("userspace.forward", &c.Userspace.Forward, oneOrMore(forward)),
+		live("userspace.expose", &c.Userspace.Expose, oneOrMore(expose)),
+
 		fixed("handshakes.try_interval", &c.Handshakes.TryInterval, period),
 		fixed("handshakes.retries", &c.Handshakes.Retries, soft(positive)),
 		fixed("timers.connection_alive_interval", &c.Timers.ConnectionAlive, soft(seconds(time.Second))),

@@ -20,6 +20,7 @@ func (f *File) validate(r *report) {
 	}
 	f.validateLighthouse(r)
 	f.validateStats(r)
+	f.validateUserspace(r)
 	if c := f.Config; len(c.Firewall.Inbound)+len(c.Firewall.Outbound) == 0 && !c.Tun.Disabled && len(r.errors) == 0 {
 		r.warn(f.Problem("firewall", "has no rules, so no packet will pass"))
 	}
@@ -124,10 +125,7 @@ func (c *Config) shutsOutDNS(networks []netip.Prefix) bool {
 	dns := c.Lighthouse.DNS
 	listen, _ := dns.AddrPort()
 	onOverlay := dns.Host == "" || listen.Addr().IsUnspecified() || slices.ContainsFunc(networks, func(n netip.Prefix) bool { return n.Addr() == listen.Addr() })
-	admits := func(r Rule) bool {
-		return (r.Proto == ProtoAny || r.Proto == ProtoUDP) && !r.Fragment && (r.Ports.Any() || r.Ports.First <= dns.Port && dns.Port <= r.Ports.Last)
-	}
-	return c.Lighthouse.ServeDNS && c.Lighthouse.AmLighthouse && onOverlay && !slices.ContainsFunc(c.Firewall.Inbound, admits)
+	return c.Lighthouse.ServeDNS && c.Lighthouse.AmLighthouse && onOverlay && !c.Firewall.opens(ProtoUDP, dns.Port)
 }
 
 // CheckGateway warns if the certificate has unsafe networks that no rule opens. That is how a

@@ -80,13 +80,16 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		sockets.Link = edge.device.Index()
 		p.firewall.UseSockets(sockets.Accepted, &edge.history.Served)
 	}
+	if edge.stack != nil {
+		p.device, queueOf = edge.stack, edge.stack.QueueOf
+	}
 	p.plane = plane.New(plane.Config{
 		Cipher:    cfg.Cipher,
 		Firewall:  p.firewall,
 		Routes:    route.New(id.Networks(), cfg.Tun, edge.systemRoutes),
 		Networks:  id.Networks(),
 		Receivers: edge.ports.Receivers(),
-		Device:    edge.device != nil,
+		Device:    p.device != pump.NoDevice{},
 		QueueOf:   queueOf,
 		BBRMinRTT: sockets.BBRMinRTT,
 		USO:       edge.device != nil && edge.device.Features().USO,

@@ -19,6 +19,7 @@ import (
 	"laneway/internal/config"
 	"laneway/internal/handover"
 	"laneway/internal/hostload"
+	"laneway/internal/netstack"
 	"laneway/internal/nic"
 	"laneway/internal/pki"
 	"laneway/internal/pump"
@@ -36,8 +37,9 @@ type edge struct {
 	ports    *udp.Ports
 	listen   netip.AddrPort
 	router   nic.Router
-	device   *tun.Device // nil under tun.disabled
-	restorer *restorer   // nil unless the device is persistent
+	device   *tun.Device     // nil under tun.disabled or userspace.enabled
+	stack    *netstack.Stack // nil but under userspace.enabled
+	restorer *restorer       // nil unless the device is persistent
 	// storeAgain is nil unless the state directory lacks the blocklists in force. It is for the goroutine that reloads.
 	storeAgain <-chan time.Time
 	// refused is the tuning that the kernel turned down at the start, and faults what is wrong with the device now.
@@ -91,9 +93,15 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *sl
 	e.opened, e.listen = append(e.opened, e.ports), netip.AddrPortFrom(host, e.ports.Numbers()[0])
 	e.refused = append(e.refused, e.ports.SetMark(cfg.Listen.SoMark))
 
-	if !cfg.Tun.Disabled {
+	if cfg.Userspace.Enabled {
+		if e.stack, err = netstack.New(id.Networks(), cfg.Tun, queues); err != nil {
+			return nil, fmt.Errorf("userspace.enabled: %w", err)
+		}
+		e.opened = append(e.opened, e.stack)
+	}
+	if !cfg.Tun.Disabled && !cfg.Userspace.Enabled {
 		if err := e.openDevice(tun.OptionsFrom(cfg.Tun, id.Networks(), queues), old); err != nil {
-			return nil, fmt.Errorf("tun.dev: %w", err)
+			return nil, fmt.Errorf("tun.dev: %w", offerUserspace(err))
 		}
 		e.opened = append(e.opened, e.device)
 	} else if fd, stored := upgrade.StoredQueue(); stored { // whose routes would swallow their traffic
@@ -149,6 +157,9 @@ func (e *edge) reconfigure(cfg *config.Config, id *pki.Identity) []error {
 	if e.device != nil {
 		errs = append(errs, e.device.Reconfigure(tun.OptionsFrom(cfg.Tun, id.Networks(), len(e.device.Queues()))))
 	}
+	if e.stack != nil {
+		e.stack.Reconfigure(cfg.Tun)
+	}
 	return errs
 }
 
@@ -172,6 +183,9 @@ func (e *edge) describe(h *api.Host, cfg *config.Config) {
 		{Key: "listen.gso", Allowed: cfg.Listen.GSO, On: sockets.GSO, Why: sockets.WhyNoGSO},
 		{Key: "listen.gro", Allowed: cfg.Listen.GRO, On: sockets.GRO, Why: sockets.WhyNoGRO},
 	}
+	if e.stack != nil {
+		h.Userspace, h.MTU, h.RouteMTU = true, cfg.Tun.MTU, routeMTU(cfg.Tun)
+	}
 	if e.device == nil {
 		return
 	}
@@ -193,6 +207,9 @@ func (e *edge) addDrops(drops map[string]uint64, self procfs.Proc) {
 	// Unlike netlink, this file takes no lock that the rest of the machine contends for.
 	if links, err := self.NetDev(); err == nil {
 		device = links[e.deviceName()].TxDropped
+	}
+	if e.stack != nil {
+		device = e.stack.Dropped()
 	}
 	drops["socket_full"], drops["tun_full"] = e.socketDrops(), device
 }

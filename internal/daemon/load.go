@@ -73,7 +73,7 @@ func load(path string, before memory) (*loaded, error) {
 	}
 	withShared := *file
 	withShared.Config = cfg
-	for _, w := range slices.Concat(file.Warnings, overlay, withShared.CheckGateway(id.UnsafeNetworks())) {
+	for _, w := range slices.Concat(file.Warnings, overlay, withShared.CheckGateway(id.UnsafeNetworks()), withShared.CheckExposed()) {
 		l.warnings = append(l.warnings, w.String())
 	}
 	for _, skipped := range id.Skipped() {

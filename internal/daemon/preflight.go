@@ -27,13 +27,18 @@ func Preflight(ctx context.Context, path string) ([]api.Finding, error) {
 	plan := doctor.Plan{Host: describeIdentity(l.id, l.member), Mark: cfg.Listen.SoMark, Warnings: l.warnings}
 	plan.Host.Time, plan.Host.Listen = time.Now(), netip.AddrPortFrom(host, cfg.Listen.Port)
 	plan.Host.Offloads = []api.Offload{{Key: "listen.gso", On: cfg.Listen.GSO}}
-	if !cfg.Tun.Disabled {
+	if !cfg.Tun.Disabled && !cfg.Userspace.Enabled {
 		plan.Host.Device, plan.Host.MTU, plan.Host.RouteMTU = cfg.Tun.Dev, cfg.Tun.MTU, routeMTU(cfg.Tun)
 		if err := tun.CheckName(cfg.Tun.Dev); err != nil {
 			plan.Mistakes = append(plan.Mistakes, fmt.Errorf("tun.dev: %w", err))
 		}
 	}
 	plan.Mistakes = append(plan.Mistakes, nebulaapi.CheckGroups(cfg.LocalAPI)...)
+	for key, addr := range map[string]netip.AddrPort{"userspace.socks5": cfg.Userspace.SOCKS5, "userspace.http_proxy": cfg.Userspace.HTTPProxy} {
+		if cfg.Userspace.Enabled && addr.IsValid() {
+			plan.Services = append(plan.Services, doctor.Service{Key: key, Addr: addr.String()})
+		}
+	}
 	if cfg.Stats.Type == config.StatsPrometheus {
 		plan.Services = append(plan.Services, doctor.Service{Key: "stats.listen", Addr: cfg.Stats.Listen})
 	}

@@ -168,6 +168,7 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 	p.exporter = metrics.NewExporter(backend.snapshot, d.log.Logger)
 	settings.exporter = p.exporter
 	settings.sockets = d.newNebulaAPI(backend)
+	settings.proxy = backend.newProxy()
 	settings.fleet = newFollower(backend)
 
 	// The data path outlives the control goroutine, whose last act is to send the closes.
@@ -187,7 +188,7 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 	p.start(running, group)
 
 	upgrades := make(upgradeRequests)
-	handler := api.Resuming(api.WithUpgrade(api.Handler(backend), upgrades.request), func(err error) bool {
+	handler := api.Resuming(api.WithUpgrade(api.WithConnect(api.Handler(backend), backend.connect), upgrades.request), func(err error) bool {
 		return handingOver(ctx) && (errors.Is(err, errStopping) || errors.Is(err, context.Canceled))
 	})
 	if d.socket != nil {

@@ -19,6 +19,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/nebulaapi"
 	"laneway/internal/pki"
+	"laneway/internal/proxy"
 	"laneway/internal/route"
 	"laneway/internal/tun"
 )
@@ -43,6 +44,7 @@ type settings struct {
 	parts    *parts
 	exporter *metrics.Exporter
 	sockets  *nebulaapi.Server
+	proxy    *proxy.Server // nil unless the host runs in user space
 	fleet    *follower
 	current  atomic.Pointer[inForce]
 	requests chan chan reloaded
@@ -80,6 +82,9 @@ func (s *settings) begin(ctx context.Context) {
 }
 
 func (s *settings) close() {
+	if s.proxy != nil {
+		s.proxy.Close()
+	}
 	s.fleet.close()
 	s.stopWatching()
 	s.exporter.Close()
@@ -266,7 +271,11 @@ func (s *settings) restartServices(ctx context.Context) []error {
 			})
 		})
 	}
-	return []error{s.sockets.Reload(c.cfg.LocalAPI), p.dns.Reload(c.cfg, c.id), s.exporter.Reload(c.cfg.Stats)}
+	errs := []error{s.sockets.Reload(c.cfg.LocalAPI), p.dns.Reload(c.cfg, c.id), s.exporter.Reload(c.cfg.Stats)}
+	if s.proxy != nil {
+		errs = append(errs, s.proxy.Reload(c.cfg.Userspace))
+	}
+	return errs
 }
 
 // publishRoutes runs on the control goroutine.

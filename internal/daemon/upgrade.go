@@ -85,11 +85,12 @@ func boundSettings(cfg *config.Config, id *pki.Identity) map[string]string {
 		"pki.cert":                 fmt.Sprint(id.Curve(), id.Networks()),
 		"routines":                 fmt.Sprint(cfg.Routines),
 		"tun.dev":                  cfg.Tun.Dev,
-		"tun.disabled":             fmt.Sprint(cfg.Tun.Disabled),
+		"tun.disabled":             fmt.Sprint(cfg.Tun.Disabled || cfg.Userspace.Enabled), // which an older process knows
 		"tun.steering":             fmt.Sprint(cfg.Tun.Steering),
 		"tun.tso":                  fmt.Sprint(cfg.Tun.TSO),
 		"tun.tx_queue":             fmt.Sprint(cfg.Tun.TxQueue),
 		"tun.uso":                  fmt.Sprint(cfg.Tun.USO),
+		"userspace.enabled":        fmt.Sprint(cfg.Userspace.Enabled),
 	}
 }
 
@@ -113,6 +114,9 @@ func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answe
 	program, err := exec.LookPath(os.Args[0])
 	if err == nil && os.Getpid() == 1 {
 		err = &handover.Refusal{Reason: "the daemon is process 1, and its container would end with it", NeedsRestart: true}
+	}
+	if err == nil && d.edge.stack != nil {
+		err = &handover.Refusal{Reason: "with userspace.enabled the daemon holds the connections, and they would end with it", NeedsRestart: true}
 	}
 	if err == nil {
 		err = p.control.call(ctx, func(mono.Time) { p.mesh.Preview(&setup) })

@@ -71,9 +71,9 @@ func tunDevice() api.Finding {
 	f, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0)
 	switch {
 	case errors.Is(err, fs.ErrPermission):
-		return c.is(api.Warning, "run doctor as the daemon's user; in a container, pass --device /dev/net/tun", "This user cannot open /dev/net/tun.")
+		return c.is(api.Warning, "run doctor as the daemon's user; in a container, pass --device /dev/net/tun, or set userspace.enabled", "This user cannot open /dev/net/tun.")
 	case err != nil:
-		return c.is(api.Warning, "modprobe tun; in a container, pass --device /dev/net/tun", "The daemon may be unable to make its device: %v.", err)
+		return c.is(api.Warning, "modprobe tun; in a container, pass --device /dev/net/tun, or set userspace.enabled", "The daemon may be unable to make its device: %v.", err)
 	}
 	_ = f.Close() // nothing was written
 	return c.ok("/dev/net/tun is there.")

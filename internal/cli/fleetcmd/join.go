@@ -56,6 +56,10 @@ machine give it with --token-file, or in ` + tokenVariable + `.`,
 }
 
 func (o *joinOptions) run(cmd *cobra.Command, args []string) error {
+	return o.join(cmd, args, func(dir *hostDir) { say(cmd.OutOrStdout(), "%s", dir.nextStep()) })
+}
+
+func (o *joinOptions) join(cmd *cobra.Command, args []string, then func(*hostDir)) error {
 	token, err := o.token(cmd, args)
 	if err != nil {
 		return err
@@ -100,7 +104,7 @@ func (o *joinOptions) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	say(cmd.OutOrStdout(), "Joined as %s, at %s, with the groups %q.", certs[0].Name(), certs[0].Networks()[0].Addr(), certs[0].Groups())
-	say(cmd.OutOrStdout(), "%s", dir.nextStep())
+	then(dir)
 	return nil
 }
 

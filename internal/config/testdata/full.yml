@@ -114,3 +114,10 @@ fleet:
   authorities: ["fleet.example.org:4280"]
   shared_rules: false
   admit_unconfirmed: true
+userspace:
+  enabled: true
+  socks5: 1080
+  http_proxy: ":3128"
+  password: <hidden> # so that what -test shows loads as the same
+  forward: ["8445:files-a:445"]
+  expose: ["53:5353/udp"]
