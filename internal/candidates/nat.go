@@ -36,13 +36,14 @@ func (ps *Set) Reflect(r wire.Reflection) {
 }
 
 // fixOrder has every tunnel to a peer, in any process, begin at the same place in the pool, if a NAT on the way may ration its sessions.
+// An order that has been drawn on stays, as its ports already hold sessions.
 func (ps *Set) fixOrder() {
 	if ps.OwnNAT != wire.ChangesPorts && ps.Peer.NAT != wire.ChangesPorts {
 		return
 	}
 	first := 1 + int(crc32.ChecksumIEEE(ps.Primary.Addr.Addr().AsSlice())>>16^uint32(ps.Primary.Addr.Port()))%len(ps.host.Pool)
-	if pr := ps.Pairs[0]; pr.first != first {
-		pr.first, pr.reach = first, min(pr.reach, 1)
+	if pr := ps.Pairs[0]; pr.first != first && pr.reach <= 1 {
+		pr.first = first
 		ps.searchPorts = pr.firstPorts(ps.host.Pool)
 	}
 }
