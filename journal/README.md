@@ -45,6 +45,7 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 | [The leaves of `plane`](leaves-of-plane.md) | State that needs no tunnel lives below the pipeline, which stays whole |
 | [Rooflines](cpu-rooflines.md) | What stands between the data path and the hardware's limit |
 | [Crowds](crowds.md), [control shards](control-shards.md) | Clients must not make a slow server slower |
+| [Trains](trains.md) | Streams stay on in a crowd, in bursts of 22 kB with pauses between |
 | [Each mechanism alone](mechanisms-alone.md) | What the doubtful ones gain |
 
 ## Running a farm

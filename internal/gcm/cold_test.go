@@ -10,8 +10,8 @@ import (
 // Data that has waited for a window is no longer in the core's cache.
 func BenchmarkSealBatch(b *testing.B) {
 	const size, batch = 1432, 44
-	batcher, ok := New(new([32]byte), true).(Batcher)
-	if !ok {
+	batcher := BatcherOf(New(new([32]byte)))
+	if batcher == nil {
 		b.Fatal("this processor cannot run the library")
 	}
 	for name, batches := range map[string]int{"hot": 1, "cold": 8192} {

@@ -12,11 +12,8 @@ import (
 )
 
 // New returns the cipher for a key. The library takes more memory, and a call to C wakes the runtime's
-// monitor thread. So a key that is not meant for bulk gets it only through BatcherOf.
-func New(key *[32]byte, bulk bool) cipher.AEAD {
-	if bulk && len(libraries) > 0 {
-		return libraries[0](key)
-	}
+// monitor thread. So a key gets it only through BatcherOf.
+func New(key *[32]byte) cipher.AEAD {
 	block, _ := aes.NewCipher(key[:]) // fails only for a wrong key length
 	aead, _ := cipher.NewGCM(block)   // fails only for a wrong block size
 	if len(libraries) > 0 {
@@ -36,7 +33,7 @@ type light struct {
 // BatcherOf returns the library's form of any cipher, or nil if it has none.
 func BatcherOf(aead cipher.AEAD) Batcher {
 	if l, ok := aead.(*light); ok {
-		l.once.Do(func() { l.bulk = New(&l.key, true) })
+		l.once.Do(func() { l.bulk = libraries[0](&l.key) })
 		aead = l.bulk
 	}
 	batcher, _ := aead.(Batcher)

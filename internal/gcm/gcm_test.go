@@ -11,7 +11,7 @@ import (
 
 // With the tag ipsecmb, this holds the library to Go's bytes, at every length up to a jumbo frame.
 func TestAgreesWithTheStandardLibrary(t *testing.T) {
-	for _, newCipher := range append(slices.Clone(libraries), func(key *[32]byte) cipher.AEAD { return New(key, true) }) {
+	for _, newCipher := range append(slices.Clone(libraries), New) {
 		checkLengths(t, newCipher)
 	}
 }
@@ -29,7 +29,7 @@ func checkLengths(t *testing.T, newCipher func(*[32]byte) cipher.AEAD) {
 		checkBatch(t, ours, key, draw(HeaderLen+n%2*8), plain)
 		checkBatch(t, ours, key, draw(HeaderLen+n), nil) // as a relay frame is
 		sealed := ours.Seal(nil, nonce, plain, ad)
-		if !bytes.Equal(sealed, New(key, false).Seal(nil, nonce, plain, ad)) {
+		if !bytes.Equal(sealed, New(key).Seal(nil, nonce, plain, ad)) {
 			t.Fatalf("%d bytes are sealed differently", n)
 		}
 		forged := bytes.Clone(sealed)
@@ -50,7 +50,7 @@ func checkBatch(t *testing.T, ours cipher.AEAD, key *[32]byte, header, plain []b
 	if len(libraries) == 0 {
 		return
 	}
-	want := New(key, false).Seal(bytes.Clone(header), append(make([]byte, 4), header[8:HeaderLen]...), plain, header)
+	want := New(key).Seal(bytes.Clone(header), append(make([]byte, 4), header[8:HeaderLen]...), plain, header)
 	got := append(bytes.Clone(header), make([]byte, len(plain)+tagLen)...)
 	batcher.SealAll([]Op{SealOp(got[:len(header)], plain)})
 	forged, body := bytes.Clone(got), bytes.Repeat([]byte{0}, len(plain))
@@ -62,7 +62,7 @@ func checkBatch(t *testing.T, ours cipher.AEAD, key *[32]byte, header, plain []b
 }
 
 func BenchmarkSeal(b *testing.B) {
-	all := map[string]cipher.AEAD{"standard": New(new([32]byte), false)}
+	all := map[string]cipher.AEAD{"standard": New(new([32]byte))}
 	for i, newCipher := range libraries {
 		all[fmt.Sprint("library", i)] = newCipher(new([32]byte))
 	}

@@ -24,6 +24,8 @@ type demand struct {
 	extra    int
 	replaced mono.Time
 	striping striping
+	// Streams leave in trains until crowdedUntil.
+	crowdedUntil mono.Time
 
 	// spread says that light flows add up to more than one path may carry.
 	spread     bool
@@ -123,7 +125,7 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.OwnOffer, MaySkip: true,
 		Streams: k.host.Streams, Frames: !k.host.NoLaneFrames, Reflection: k.paths.Reflection(),
 	}
-	k.directStreams()
+	k.directStreams(now)
 	if g.declare(hello); k.tunnel.Initiator() {
 		next = min(next, k.opener.lead(now))
 		hello.Opened, hello.Closed = k.opener.opened, k.opener.closed

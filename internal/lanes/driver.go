@@ -100,7 +100,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 	k.followPrimary(now)
 	k.takeChannels(now)
 	k.readLoads(now)
-	k.share.count(k.nextTick != mono.Never && (k.demand.heavy || k.moved > 2), k.greeting.own.Want > 0, now)
+	k.share.count(k.nextTick != mono.Never && (k.demand.heavy || k.moved > 2), k.demand.transfers > 0, k.greeting.own.Want > 0, now)
 	k.reviewDelay(now)
 	if now >= k.echoes.deadline() {
 		k.reporter.report(now)

@@ -28,16 +28,16 @@ const (
 
 // load is what some busy tunnels add up to.
 type load struct {
-	// scheduled counts those of the tunnels whose transfers a scheduler places.
-	tunnels, scheduled int
-	rate               float64 // bytes a second, both ways
+	// sending counts those of the tunnels that send a transfer, and scheduled those whose transfers a scheduler places.
+	tunnels, sending, scheduled int
+	rate                        float64 // bytes a second, both ways
 	// sent and lost count the latest datagrams.
 	sent, lost float64
 }
 
 func (a load) plus(sign int, b load) load {
 	f := float64(sign)
-	return load{a.tunnels + sign*b.tunnels, a.scheduled + sign*b.scheduled, a.rate + f*b.rate, a.sent + f*b.sent, a.lost + f*b.lost}
+	return load{a.tunnels + sign*b.tunnels, a.sending + sign*b.sending, a.scheduled + sign*b.scheduled, a.rate + f*b.rate, a.sent + f*b.sent, a.lost + f*b.lost}
 }
 
 // hostLoad is the load of all a host's tunnels.
@@ -69,10 +69,13 @@ type loadShare struct {
 }
 
 // count brings the tunnel's part up to date.
-func (s *loadShare) count(busy, scheduled bool, now mono.Time) {
+func (s *loadShare) count(busy, sending, scheduled bool, now mono.Time) {
 	var part load
 	if busy {
 		part = load{tunnels: 1, rate: s.rate, sent: s.sent, lost: s.lost}
+	}
+	if busy && sending {
+		part.sending = 1
 	}
 	if busy && scheduled {
 		part.scheduled = 1
@@ -81,7 +84,7 @@ func (s *loadShare) count(busy, scheduled bool, now mono.Time) {
 }
 
 // leave takes the tunnel out of the count.
-func (s *loadShare) leave() { s.count(false, false, s.sampled) }
+func (s *loadShare) leave() { s.count(false, false, false, s.sampled) }
 
 // sample takes the bytes that the tunnel has carried so far.
 func (s *loadShare) sample(bytes uint64, lanes []*lane, now mono.Time) {

@@ -1,23 +1,20 @@
 package lanes
 
-import "time"
+import "laneway/internal/mono"
 
-const (
-	// Of manyPeers that are busy, each loss slows too few to matter. Their short packets cost streams the most.
-	manyPeers = 128
-	// Below a round trip of longPath, TCP recovers so soon that the same holds for manyNearPeers.
-	longPath      = 3 * time.Millisecond
-	manyNearPeers = 20
-)
-
-// directStreams tells the plane whether to use streams. They outlive tunnels, so only a primary that has heard its peer's Hello has a say.
-func (k *driver) directStreams() {
+// directStreams tells the plane how to use streams. They outlive tunnels, so only a primary that has heard its peer's Hello has a say.
+func (k *driver) directStreams(now mono.Time) {
 	if peer := &k.greeting.peer; k.tunnel.Primary() && peer.Serial != 0 {
-		k.tunnel.SetStreams(k.host.Streams && peer.Streams && !k.inCrowd())
+		if k.hasCrowd() {
+			k.demand.crowdedUntil = now.Add(slowInterval) // as each change costs a leg what it has measured
+		}
+		k.tunnel.SetStreams(k.host.Streams && peer.Streams)
+		k.tunnel.SetCrowded(now < k.demand.crowdedUntil, now)
 	}
 }
 
-func (k *driver) inCrowd() bool {
-	peers := k.share.equals()
-	return peers >= manyPeers || peers >= manyNearPeers && k.base().RTT.Min < longPath && !k.host.Stripe
+// hasCrowd reports whether either host has many busy peers, or the peer is so late that it has asked for fewer reports.
+// A tunnel does not escape a crowd of transfers by taking more than its share.
+func (k *driver) hasCrowd() bool {
+	return k.share.crowded() || k.share.total.sending >= 2*promptTunnels || k.delay.peer > 0
 }

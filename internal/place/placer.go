@@ -20,6 +20,8 @@ const (
 	rushFlows    = 4
 	rushSpan     = 10 * time.Millisecond
 	newFlowBytes = 4 << 10
+	// crowdMemory is for how long a crowd is expected back. Its first flights are lost before either host has counted it.
+	crowdMemory = 10 * time.Minute
 	// fullWeightShare is the share of the fastest flow's rate from which a flow counts whole.
 	fullWeightShare = 0.25
 	// fastShare is that from which it is Fast.
@@ -73,7 +75,10 @@ type Placer struct {
 	light    atomic.Pointer[[]int] // if light flows are shared out: for each lane, the lane that takes its share
 	births   atomic.Uint32
 	heldBack atomic.Bool
-	skew     skew
+	crowded  atomic.Bool
+	// Until crowdExpected, a new connection may be one of many that begin together.
+	crowdExpected mono.Instant
+	skew          skew
 	// lightBytes is added to as each light flow is reviewed.
 	lightBytes atomic.Uint64
 	// carefulOnBase is when a light flow whose losses nothing repairs was last left on the base, and carefulShared when one was dealt out.
@@ -134,8 +139,15 @@ func (p *Placer) SetLanes(lanes []Lane) {
 // SetHeldBack says whether the paths are so full or so long that flows send much less than they would like.
 func (p *Placer) SetHeldBack(held bool) { p.heldBack.Store(held) }
 
-func (p *Placer) heavyRate() float64 {
-	if p.heldBack.Load() {
+// SetCrowded says whether the tunnel is one of a crowd, which holds its TCP flows back too.
+func (p *Placer) SetCrowded(crowded bool, now mono.Time) {
+	if p.crowded.Store(crowded); crowded {
+		p.crowdExpected.Set(now.Add(crowdMemory))
+	}
+}
+
+func (p *Placer) heavyRate(f *Flow) float64 {
+	if p.heldBack.Load() || p.crowded.Load() && !f.unrepaired {
 		return heavyByteRate / heldBack
 	}
 	return heavyByteRate
@@ -208,18 +220,29 @@ func (p *Placer) Rushed(now mono.Time) bool { return now.Sub(mono.Time(p.rushAt.
 // Together their first flights would overflow the base's queue unrepaired, and CUBIC takes many seconds to recover from a loss so early.
 // Connections that come in such numbers that they are shared out as light flows are no parallel transfers.
 func (p *Placer) Foresee(f *Flow, now mono.Time) {
-	if f.heavy == nil && f.opens && !f.established(now) && p.heldBack.Load() && p.Rushed(now) && p.light.Load() == nil {
-		f.CountBulk()
+	if f.heavy != nil || !f.opens || f.established(now) || p.light.Load() != nil {
+		return
 	}
+	if p.heldBack.Load() && p.Rushed(now) {
+		f.CountBulk()
+	} else if !f.early && now < p.crowdExpected.Get() {
+		f.early, f.due = true, 0
+	}
+}
+
+// Repairable reports whether f is worth a stream: it is heavy, or a new connection that may meet a crowd. In a crowd a
+// transfer stays one however slow it gets, or a host with many connections would get round its share.
+func (p *Placer) Repairable(f *Flow, now mono.Time) bool {
+	return f.Heavy() || f.early && !f.established(now) || f.wasHeavy && p.crowded.Load()
 }
 
 // Place returns f's lane, and whether f has just turned heavy or made a rush.
 func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 	if f.heavy == nil {
-		f.ahead = max(-f.bytes, f.ahead-int(p.heavyRate()*min(now.Sub(f.since), time.Second).Seconds()))
+		f.ahead = max(-f.bytes, f.ahead-int(p.heavyRate(f)*min(now.Sub(f.since), time.Second).Seconds()))
 	}
 	if turned = f.heavy == nil && f.passedMark(); turned {
-		f.heavy = &member{born: now}
+		f.heavy, f.wasHeavy = &member{born: now}, true
 	}
 	f.sent = uint8(min(int(f.sent)+f.packets, exchangePackets))
 	period := lightReview
@@ -270,7 +293,7 @@ func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
 	if m.chatty = m.isChatty(); now.Sub(m.ended) > absent {
 		m.ended = 0 // it is still sending, so its ports serve another connection
 	}
-	to, faded := m.lane, !f.bulk && m.faded(p.heavyRate(), now)
+	to, faded := m.lane, !f.bulk && m.faded(p.heavyRate(f), now)
 	switch {
 	case faded:
 		to = Base

@@ -103,6 +103,8 @@ func (in *Inbound) Commit(now mono.Time) Delivered {
 		for ; n < len(rest) && rest[n].rx == rest[0].rx; n++ {
 			astray = astray || rest[n].astray || rest[n].changesHop()
 		}
+		n = joinTrain(rest, n)
+		in.delivered.Peers |= 1 << (rest[0].rx.lane.tunnel.serial % 64)
 		in.commit(rest[0].rx, rest[:n], astray, now)
 		rest = rest[n:]
 	}

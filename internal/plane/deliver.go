@@ -37,7 +37,9 @@ type delivery struct {
 // Delivered counts what one Commit had for the device.
 type Delivered struct {
 	Writes int
-	ports  uint64 // each flow's PortBit
+	// Peers has one of its bits for each tunnel that was heard, whatever it brought.
+	Peers uint64
+	ports uint64 // each flow's PortBit
 }
 
 // Flows returns a lower bound on the number of flows that were written to.

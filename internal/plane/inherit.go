@@ -48,9 +48,7 @@ func (p *Plane) Flush(now mono.Time) {
 	for i, due := 0, now; i < maxFlushes && due != mono.Never; i++ {
 		due = max(p.expireQueues(due), due.Add(flushStep))
 	}
-	for _, r := range p.streams.acks.Items() {
-		p.timers.in.sendAck(r, now)
-	}
+	p.timers.in.flushAcks(now)
 	for _, q := range p.allIngresses() {
 		p.timers.out.endStreams(q, now)
 	}

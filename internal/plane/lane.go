@@ -177,7 +177,7 @@ func (l *Lane) Steer(path Path, drain time.Duration) bool {
 
 func (l *Lane) newKey(source func() seal.Secret) seal.Key {
 	p := l.tunnel.plane
-	return seal.NewKey(p.cfg.Cipher, source, l.number != 0, &p.keys)
+	return seal.NewKey(p.cfg.Cipher, source, &p.keys)
 }
 
 func (l *Lane) newLeg(leg uint16, path Path) *sender {

@@ -157,7 +157,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		plain = in.decryptBuffer.Place(h, b)[:len(b)-clearLen-wire.TagLen]
 		d.body = plain
 	}
-	if !fresh && carriesData(h) && d.rx.key.Batcher(in.decryptBuffer.Len()) != nil {
+	if !fresh && carriesData(h) && d.rx.key.Batcher(in.cipherBytes(in.decryptBuffer.Len())) != nil {
 		if len(in.ops) > 0 && in.opened[len(in.opened)-1].rx != d.rx {
 			in.openBatch()
 		}

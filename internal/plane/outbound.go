@@ -378,7 +378,7 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 	}
 	f.place.SetRelayedAcks(key.Proto == packet.TCP && t.Path().Relay != nil)
 	leg := t.legOf(f.chooseLane(t, now)).classOf(it, f.place.Heavy(), now)
-	ends, begins := f.stream != nil && !o.moveStream(f, leg, now), f.stream == nil && f.startsStream(it, leg)
+	ends, begins := f.stream != nil && !o.moveStream(f, leg, now), f.stream == nil && f.startsStream(it, leg, now)
 	if leg == f.leg && !ends && !begins {
 		o.repeatMarker(f, key, now)
 		if f.stream == nil {

@@ -10,7 +10,7 @@ import (
 
 func TestReleasedKeyIsExpandedAgain(t *testing.T) {
 	p, expanded := new(Plane), 0
-	k := seal.NewKey(config.CipherChaChaPoly, func() seal.Secret { expanded++; return seal.Secret{1} }, false, &p.keys)
+	k := seal.NewKey(config.CipherChaChaPoly, func() seal.Secret { expanded++; return seal.Secret{1} }, &p.keys)
 	seal := func() []byte { return k.Seal(nil, new(seal.Nonce).Of(&k, 1), nil, nil) }
 	want := seal()
 	for range 2 {

@@ -89,6 +89,8 @@ type writer struct {
 	// Spin, if set, is one step of a wait for a lock or the turn to send, and reports whether to go on.
 	// A batch whose turn has not come is left for another thread, whose cache does not have it.
 	Spin func(since mono.Time) bool
+	// Drowsy says that the process mostly sleeps. See cipherBytes.
+	Drowsy bool
 
 	plane *Plane
 	io    IO
@@ -212,7 +214,7 @@ func (w *writer) recycle(c *sendBatch) {
 // seal adds one datagram to c. The caller may then use body for another.
 func (w *writer) seal(s *sender, c *sendBatch, h wire.Header, body []byte) {
 	b := h.Append(c.Extend(len(body) + wire.Overhead))
-	if carriesData(h) && c.batches(len(body)) {
+	if carriesData(h) && w.batches(c, len(body)) {
 		w.sealBehind(c, b, append(b[wire.HeaderLen:], body...))
 		return
 	}
@@ -221,7 +223,7 @@ func (w *writer) seal(s *sender, c *sendBatch, h wire.Header, body []byte) {
 
 // sealBehind finishes the datagram of c that so far has only its clear part. Its body must stay untouched until c is submitted.
 func (w *writer) sealBehind(c *sendBatch, datagram, body []byte) {
-	if !c.batches(len(datagram) + len(body)) {
+	if !w.batches(c, len(datagram)+len(body)) {
 		k := &c.leg.key
 		k.Seal(datagram[len(datagram):], w.nonce.Of(k, binary.BigEndian.Uint64(datagram[8:])), body, datagram)
 	} else {
@@ -230,7 +232,9 @@ func (w *writer) sealBehind(c *sendBatch, datagram, body []byte) {
 }
 
 // batches reports whether c's datagrams are queued for the cipher, now that it has one of this size.
-func (c *sendBatch) batches(size int) bool { return c.Queues(&c.leg.key, size*c.count) }
+func (w *writer) batches(c *sendBatch, size int) bool {
+	return c.Queues(&c.leg.key, w.cipherBytes(size*c.count))
+}
 
 // noteSent counts a batch of data.
 func (l *Lane) noteSent(c *sendBatch, now mono.Time) { l.tunnel.countSent(&l.traffic, c, now) }
@@ -240,4 +244,15 @@ func (t *Tunnel) countSent(in *traffic, c *sendBatch, now mono.Time) {
 	in.txBytes.Add(uint64(len(c.Data)))
 	t.last.dataSpoke.Follow(&t.last.dataHeard, now) // since data that was heard after ours passes for its answer
 	t.noteActive(now)
+}
+
+// drowsyBytes takes Go's cipher about as much longer than the library's as it takes to wake a thread.
+const drowsyBytes = 64 << 10
+
+// cipherBytes returns how many of so many bytes are worth a call to the cipher library. In a process that mostly sleeps, each call wakes the runtime's monitor.
+func (w *writer) cipherBytes(n int) int {
+	if w.Drowsy && n < drowsyBytes {
+		return 0
+	}
+	return n
 }

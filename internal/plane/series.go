@@ -120,7 +120,7 @@ func (d *datagram) seriesLen(b []byte) (n int) {
 // unsealSeries checks d's datagrams, fills its body if that is encrypted, and returns the places of the forged ones.
 func (in *Inbound) unsealSeries(d *datagram, sealed []byte) []int {
 	k, stride, encrypted := &d.rx.key, int(d.stride), !d.IsLaneFrame()
-	batcher, size := k.Batcher(len(sealed)), d.ClearLen()+stride+wire.TagLen
+	batcher, size := k.Batcher(in.cipherBytes(len(sealed))), d.ClearLen()+stride+wire.TagLen
 	in.forged = in.forged[:0]
 	ops := slices.Grow(in.ops, d.count())[:d.count()]
 	for i := range ops {

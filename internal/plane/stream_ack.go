@@ -9,7 +9,9 @@ import (
 // legAcks is what a leg that has brought chunks has to acknowledge. Its receiver's lock guards it.
 type legAcks struct {
 	repair.Acks
-	timer dueTime
+	timer streamTimer
+	// trains says that the last chunk was of one.
+	trains bool
 }
 
 // acknowledge sends r's Ack if it is due, and otherwise sets its timer. The caller has locked r.
@@ -17,7 +19,7 @@ func (in *Inbound) acknowledge(r *receiver, now mono.Time) {
 	if r.acks.Due() <= now {
 		in.sendAck(r, now)
 	}
-	in.plane.streams.acks.set(r, &r.acks.timer, r.acks.Due(), in.plane.cfg.Alarm)
+	in.plane.setTimer(&r.acks.timer, r, r.acks.Due(), r.acks.trains)
 }
 
 // sendAck answers on the same lane. So each lane's acknowledgements reach a socket of their own, and the threads that they set sealing work side by side.

@@ -10,6 +10,7 @@ import (
 	"laneway/internal/place"
 	"laneway/internal/repair"
 	"laneway/internal/stripe"
+	"laneway/internal/train"
 )
 
 // A TCP transfer to a peer that has agreed to it crosses as a stream (package repair). Its packets wait for their leg's window, and
@@ -19,17 +20,26 @@ import (
 type peerStreams struct {
 	// agreed is the epoch of the peer's run that takes streams, or 0.
 	agreed atomic.Uint64
+	// crowded is as in SetCrowded.
+	crowded atomic.Bool
 	// mu guards the streams to the peer, and the windows of all its legs.
 	mu sync.Mutex
 	// awaiting has the legs with chunks in flight, which an Ack may name.
 	awaiting map[legName]*legWindow
 	kept     repair.Share
+	trains   train.Host
 	hostWait hostWait
 	from     repair.Receiver
 }
 
 // SetStreams says whether transfers to the run of the peer that t belongs to cross as streams. If not, each that is one ends with its next packet.
 func (t *Tunnel) SetStreams(use bool) { t.agree(&t.peer.streams.agreed, use) }
+
+// SetCrowded says whether this host or t's peer has so many busy peers that streams are to leave in trains.
+func (t *Tunnel) SetCrowded(crowded bool, now mono.Time) {
+	t.peer.streams.crowded.Store(crowded)
+	t.placer.SetCrowded(crowded, now)
+}
 
 func (s *sender) takesStreams() bool {
 	return s.lane.tunnel.hasAgreed(&s.lane.tunnel.peer.streams.agreed)
@@ -42,8 +52,8 @@ func (s *sender) continues(from *sender) bool {
 }
 
 // startsStream reports whether f, which has none, should begin one with the item.
-func (f *flow) startsStream(it *item, leg *sender) bool {
-	return f.place.Heavy() && it.Info.Proto == packet.TCP && len(it.Data) >= place.FullSegment && it.SegmentLen() >= minSlice &&
+func (f *flow) startsStream(it *item, leg *sender, now mono.Time) bool {
+	return leg.lane.tunnel.placer.Repairable(&f.place, now) && it.Info.Proto == packet.TCP && len(it.Data) >= place.FullSegment && it.SegmentLen() >= minSlice &&
 		leg.takesStreams() && leg.lane.tunnel.peer.streams.pressure() < beginBelow
 }
 
@@ -64,9 +74,11 @@ func (f *flow) streamOver(now mono.Time) bool {
 // moveStream takes f to a leg, unless its stream has to end, or can because the transfer is over. spreadStream must follow.
 func (o *Outbound) moveStream(f *flow, leg *sender, now mono.Time) bool {
 	streams := &f.tunnel.peer.streams
-	over, light, short := f.streamOver(now) || !leg.continues(f.leg) || !leg.takesStreams(), !f.place.Heavy(), streams.pressure() > endAbove
+	over := !leg.continues(f.leg) || !leg.takesStreams()
+	light, short := !leg.lane.tunnel.placer.Repairable(&f.place, now), streams.pressure() > endAbove
 	o.lockStreams(streams)
 	defer o.lockStreams(nil)
+	over = over || f.streamOver(now) && !f.stream.Draining(now)
 	if over || light || short || f.stream.Futile(now) {
 		o.applyInput() // as it may end, with what it has queued
 		o.lockStreams(streams)

@@ -26,6 +26,8 @@ type streamReader struct {
 	gathered []byte
 
 	ackBody []byte
+	// due is from TakeDueStreams.
+	due []*streamTimer
 }
 
 // streamData sees each fresh datagram of a leg, and reports whether it has dealt with it.
@@ -50,6 +52,7 @@ func (in *Inbound) chunk(d *datagram, now mono.Time) {
 	if d.rx.acks == nil {
 		d.rx.acks = new(legAcks)
 	}
+	d.rx.acks.trains = d.inTrain()
 	d.decapsulateECN(d.chunk.ECN(), now)
 	c := &in.chunks
 	if in.count > 0 && d.Counter == c.Counter+in.count && d.ecn == c.ecn &&
@@ -200,4 +203,28 @@ func (in *Inbound) deliverPiece(d *datagram, p *repair.Piece, now mono.Time) {
 		}
 	case repair.Nothing:
 	}
+}
+
+func (d *datagram) inTrain() bool { return d.IsChunk() && d.chunk&wire.ChunkTrain != 0 }
+
+// joinTrain takes datagrams that start with n of one receiver, and returns how many do once it has moved the rest of their train up to them.
+// Trains that cross different paths arrive interleaved. Nothing passes a datagram of its own tunnel, unless that is of a train too.
+func joinTrain(all []datagram, n int) int {
+	last := all[n-1]
+	if !last.inTrain() {
+		return n
+	}
+	for i := n; i < len(all); i++ {
+		switch d := &all[i]; {
+		case d.rx.lane.tunnel.peer != last.rx.lane.tunnel.peer:
+		case !d.inTrain() || d.astray || d.changesHop():
+			return n
+		case d.rx == last.rx:
+			moved := *d
+			copy(all[n+1:i+1], all[n:i])
+			all[n] = moved
+			n++
+		}
+	}
+	return n
 }

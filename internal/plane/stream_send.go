@@ -21,7 +21,7 @@ const paceGrid = mono.Time(500 * time.Microsecond)
 type legWindow struct {
 	repair.Leg
 	sender *sender
-	timer  dueTime
+	timer  streamTimer
 	// planning says that a plan is under way or about to be, and will set the timer.
 	planning bool
 }
@@ -45,7 +45,7 @@ func (s *sender) openWindow() *legWindow {
 	lw := s.window.Load()
 	if lw == nil {
 		lw = &legWindow{sender: s}
-		lw.Path, lw.Wake = s.path, lw.wake
+		lw.Path, lw.Wake, lw.Trains.Host = s.path, lw.wake, &lw.streams().trains
 		s.window.Store(lw)
 	}
 	return lw
@@ -63,8 +63,7 @@ func (lw *legWindow) setTimer(at mono.Time) {
 	if at != mono.Never {
 		at += (paceGrid - at%paceGrid) % paceGrid
 	}
-	p := lw.sender.lane.tunnel.plane
-	p.streams.windows.set(lw, &lw.timer, at, p.cfg.Alarm)
+	lw.sender.lane.tunnel.plane.setTimer(&lw.timer, lw, at, lw.SendsTrains())
 }
 
 func (w *writer) touch(lw *legWindow) {
@@ -91,6 +90,7 @@ func (w *writer) plan(lw *legWindow, now mono.Time) {
 	if lw.sender.over() {
 		lw.evacuate(now)
 	}
+	lw.SetCrowded(lw.streams().crowded.Load(), now)
 	b := w.nextPlanned()
 	next := lw.Plan(&b.Batch, lw.sender.mtu(), now)
 	w.reserveChunks(lw, b)

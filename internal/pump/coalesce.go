@@ -1,10 +1,8 @@
 package pump
 
 import (
-	"fmt"
 	"sync"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -17,9 +15,6 @@ const coalesceTime = 800 * time.Microsecond
 // relayedTicks is how long a slow, relayed stream whose queue stands is left unread. Each write to the device draws a TCP
 // acknowledgement, which shares the relay's link with the data in both directions. See journal/relay-capacity.md.
 const relayedTicks = 2
-
-// timerID stands for the timer among an epoll set's sources.
-const timerID = -1
 
 // coalescing is the sources that are left alone until a tick. They share it, so that one wake-up serves all.
 type coalescing struct {
@@ -41,10 +36,8 @@ func (pm *pump) coalesce(s *source, ticks int) {
 
 func (pm *pump) awaitTick() {
 	r := &pm.coalescing
-	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(coalesceTime) - int64(mono.Now())%int64(coalesceTime))}
-	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(r.timer.fd), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0); errno != 0 {
-		pm.fail(fmt.Errorf("set a timer: %w", errno))
-	}
+	now := mono.Now()
+	pm.setTimer(&r.timer, now.Add(coalesceTime)-now%mono.Time(coalesceTime))
 	pm.bulk.control(unix.EPOLL_CTL_MOD, &r.timer)
 }
 

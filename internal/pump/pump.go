@@ -30,6 +30,8 @@ type pump struct {
 	light, bulk *pool
 	cpuBudget   cpuBudget
 	coalescing  coalescing
+	alarm       streamAlarm
+	audience    audience
 	fail        context.CancelCauseFunc
 	stopped     atomic.Bool
 	// sharing counts the batches of shared sources that are in hand, and awaited says that a worker is polling for the next.
@@ -61,18 +63,20 @@ func Run(ctx context.Context, p *plane.Plane, device Device, carrier Carrier) er
 		defer unix.Close((*pl).epoll)
 	}
 	pm.light.linger, pm.bulk.linger = cores().lingers()
-	timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
-	if err != nil {
-		return fmt.Errorf("create a timer: %w", err)
+	pm.coalescing.timer.id, pm.alarm.timer.id = tickID, alarmID
+	for _, timer := range []*source{&pm.coalescing.timer, &pm.alarm.timer} {
+		var err error
+		if timer.fd, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC); err != nil {
+			return fmt.Errorf("create a timer: %w", err)
+		}
+		defer unix.Close(timer.fd)
+		pm.bulk.control(unix.EPOLL_CTL_ADD, timer)
 	}
-	defer unix.Close(timer)
 	always, err := unix.Eventfd(1, unix.EFD_CLOEXEC) // ready to be read
 	if err != nil {
 		return fmt.Errorf("create an event: %w", err)
 	}
 	defer unix.Close(always)
-	pm.coalescing.timer.id, pm.coalescing.timer.fd = timerID, timer
-	pm.bulk.control(unix.EPOLL_CTL_ADD, &pm.coalescing.timer)
 	for i, s := range pm.sources {
 		s.id = int32(i)
 		s.take()
@@ -80,12 +84,15 @@ func Run(ctx context.Context, p *plane.Plane, device Device, carrier Carrier) er
 	}
 	p.SetUnread(newUnread(pm.sources).since)
 	defer p.SetUnread(nil)
+	pm.resetAlarm()
+	p.SetStreamAlarm(pm.ringBy)
+	defer pm.endAlarm()
 	pm.light.call()
 	pm.bulk.call()
 
 	<-inner.Done()
 	pm.stopped.Store(true)
-	pm.light.control(unix.EPOLL_CTL_ADD, &source{id: timerID, fd: always}) // ends a long wait in the kernel
+	pm.light.control(unix.EPOLL_CTL_ADD, &source{id: tickID, fd: always}) // ends a long wait in the kernel
 	pm.light.end()
 	pm.bulk.end()
 	if ctx.Err() != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -52,6 +53,8 @@ type source struct {
 	limit    int // how many messages to read at once
 	tickets  uint64
 	arrivals arrivals
+	// trainWait is how long the rest of a train takes to come.
+	trainWait time.Duration
 	// queuedFrames is Inbound.TookQueuedFrames of its last batch. The lock of coalescing guards ticksLeft.
 	queuedFrames atomic.Bool
 	ticksLeft    int
@@ -154,10 +157,7 @@ func (w *worker) receive(s *source, quota int) int {
 	}
 	b := w.batch
 	s.uncommitted.Add(1)
-	messages, err := s.socket.Read(b.reader, s.limit)
-	if err != nil {
-		w.fail(fmt.Errorf("read from a socket: %w", err))
-	}
+	messages, backlog := w.read(s, b.reader)
 	if len(messages) == 0 {
 		s.uncommitted.Add(-1)
 		w.release(s, false)
@@ -170,14 +170,14 @@ func (w *worker) receive(s *source, quota int) int {
 		s.arrivals.note(&messages[i])
 	}
 	b.size = size
-	backlog, ticket := len(messages) == s.limit, s.tickets
+	ticket, trains := s.tickets, placeOf(&messages[len(messages)-1]) != noTrain
 	if backlog {
 		s.limit *= 2 // and no more, as short messages may be followed by long ones, and touched slots stay resident
 	}
 	s.limit = max(2, min(s.limit, readSlots, readBytes*len(messages)/size))
 	s.tickets++
 	crowd := s.crowd.Load()
-	bulk := size >= bulkBytes && !crowd
+	bulk := size >= bulkBytes && !crowd || trains
 	if bulk {
 		s.note(true)
 	}
@@ -186,6 +186,7 @@ func (w *worker) receive(s *source, quota int) int {
 	shared := !queued && !kept && w.share(s, backlog || size >= stripedBytes && s.arrivals.striped())
 
 	now := mono.Now()
+	b.in.Drowsy = w.out.Drowsy
 	for i := range messages {
 		m := &messages[i]
 		b.in.Open(plane.GSOBatch{Data: m.Data, Segment: m.Segment, TOS: m.TOS}, plane.Path{Port: s.slot, Local: m.To, Link: m.Link, Addr: m.From}, m.Stamp, now)
@@ -203,6 +204,8 @@ func (w *worker) receive(s *source, quota int) int {
 	case kept:
 		return quota - size
 	case shared:
+	case trains && !backlog && w.audience.many(now) && trainTicks*4*size < s.arrivals.buffer():
+		w.coalesce(s, trainTicks)
 	case queued && !backlog:
 		w.coalesce(s, 1)
 	case slow && !backlog && s.queuedFrames.Load():
@@ -216,7 +219,9 @@ func (w *worker) receive(s *source, quota int) int {
 // Serve finishes a batch whose turn has come.
 func (w *worker) Serve(b *batch) {
 	acks := b.in.OnlyAcks()
-	delivered := b.in.Commit(mono.Now())
+	now := mono.Now()
+	delivered := b.in.Commit(now)
+	w.audience.heard(delivered.Peers, now)
 	written := load{bytes: b.size, deviceCalls: delivered.Writes}
 	b.from.crowd.Store(written.scattered() && delivered.Flows() >= crowdFlows && !acks)
 	w.carried.add(written)
@@ -239,7 +244,7 @@ func (pm *pump) takeBatch() *batch {
 	if last < 0 {
 		in := pm.plane.NewInbound(pm.plane.NewIO())
 		in.Spin = pm.cpuBudget.spin
-		return &batch{reader: udp.NewReader(readSlots), in: in}
+		return &batch{reader: udp.NewReader(trainSlots), in: in}
 	}
 	b := pm.spare[last]
 	pm.spare = pm.spare[:last]

@@ -26,7 +26,7 @@ func TestADatagramIsUnreadUntilItIsCommitted(t *testing.T) {
 	defer pm.light.end()
 	socket := ports.Sockets()[len(ports.Sockets())-1]
 	s := socketSource(udpSocket{socket})
-	u, w := newUnread([]*source{s}), &worker{pool: pm.light}
+	u, w := newUnread([]*source{s}), &worker{pool: pm.light, out: new(plane.Outbound)}
 	expect := func(when string, least, most mono.Time) {
 		t.Helper()
 		if got := u.since(mono.Now()); got < least || got > most {

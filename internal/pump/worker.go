@@ -20,6 +20,8 @@ const (
 	saturated = 1500 * time.Microsecond
 	// A source with a backlog is shared while at most few workers are active.
 	few = 4
+	// drowsyTime outlasts the work that one train brings.
+	drowsyTime = 8 * time.Millisecond
 )
 
 // worker is one goroutine's buffers.
@@ -32,8 +34,14 @@ type worker struct {
 	carried  load // in this round
 	// brief says that its last sleep was shorter than linger, and sharer that it is counted in sharing.
 	brief, sharer bool
-	wake          chan struct{}
-	events        [maxRound]unix.EpollEvent
+	// free says that this round has one source, and that the worker may keep its P while it waits for more of it.
+	free bool
+	// napping says that its last sleep, or nap, brought work within napTime.
+	napping bool
+	// drowsyUntil is a little after its last long sleep ended.
+	drowsyUntil mono.Time
+	wake        chan struct{}
+	events      [maxRound]unix.EpollEvent
 }
 
 func (pl *pool) work() {
@@ -106,6 +114,21 @@ func (w *worker) next(events []unix.EpollEvent) []unix.EpollEvent {
 // which wakes it for less than the runtime does, and knows which core has woken it.
 func (w *worker) sleep(events []unix.EpollEvent) []unix.EpollEvent {
 	start := mono.Now()
+	if w.napping && w.linger > 0 && w.audience.many(start) {
+		nap(start)
+		if ready := poll(w.epoll, events); len(ready) > 0 {
+			return ready
+		}
+	}
+	defer func() {
+		end := mono.Now()
+		if w.napping = end.Sub(start) < 2*napTime; end.Sub(start) > bulkLinger {
+			w.drowsyUntil = end.Add(drowsyTime)
+		}
+	}()
+	if w.alarm.at.Get() < w.plane.StreamsDue() { // it would ring in vain
+		w.resetAlarm()
+	}
 	for left := w.linger; w.brief && left >= time.Millisecond && !w.stopped.Load(); left = w.linger - mono.Now().Sub(start) {
 		if ready := await(w.epoll, events, left); len(ready) > 0 {
 			return ready
@@ -124,10 +147,16 @@ func (w *worker) sleep(events []unix.EpollEvent) []unix.EpollEvent {
 // It reports whether one of the sources had another worker already.
 func (w *worker) round(ready []unix.EpollEvent, now mono.Time) (paired bool) {
 	w.carried = load{}
-	if i := slices.IndexFunc(ready, func(e unix.EpollEvent) bool { return e.Fd == timerID }); i >= 0 {
-		w.tick()
-		ready = slices.Delete(ready, i, i+1)
-	}
+	w.free, w.out.Drowsy = len(ready) == 1 && w.linger > 0 && !w.audience.many(now), now < w.drowsyUntil
+	ready = slices.DeleteFunc(ready, func(e unix.EpollEvent) bool {
+		switch e.Fd {
+		case tickID:
+			w.tick()
+		case alarmID:
+			w.serveStreams(now)
+		}
+		return e.Fd < 0
+	})
 	for _, e := range ready {
 		if s := w.sources[e.Fd]; s.hands.Add(1) > 1 && !s.lone {
 			paired = true

@@ -14,7 +14,7 @@ type Burst struct {
 	ECN          uint8
 	// Asks says that the last datagram is to ask for an acknowledgement.
 	Asks bool
-	// Hint is wire.ChunkQueued, wire.ChunkStriped or 0.
+	// Hint has any of wire.ChunkQueued, wire.ChunkStriped and wire.ChunkTrain.
 	Hint wire.ChunkHeader
 }
 

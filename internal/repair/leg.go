@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"laneway/internal/mono"
+	"laneway/internal/train"
 	"laneway/internal/underlay"
 	"laneway/internal/window"
+	"laneway/internal/wire"
 )
 
 // Counts is what a leg has done.
@@ -17,11 +19,14 @@ type Counts struct {
 // Leg shares one window among the streams that take a path, and follows their datagrams until each has arrived or is lost.
 type Leg struct {
 	Window window.Controller
+	// Trains takes the place of Window in a crowd.
+	Trains train.Pacer
 	Path   underlay.Path
 	// Wake asks for a call of Plan.
 	Wake func(now mono.Time)
 
 	counts Counts
+	pacing pacing
 	// turns has the streams that may have something to send. The first has had served bytes of its turn.
 	turns  fifo[*subflow]
 	served int
@@ -97,10 +102,15 @@ func (l *Leg) Streams() (streams []*Stream) {
 // The path carries bodies of up to mtu bytes, or any if that is 0. It returns when to call again, if nothing else happens.
 func (l *Leg) Plan(b *Batch, mtu int, now mono.Time) mono.Time {
 	if lost := l.expireGaps(now); lost > 0 {
-		l.Window.Update(window.Feedback{Lost: lost, InFlight: l.inFlight}, now)
+		l.update(window.Feedback{Lost: lost, InFlight: l.inFlight}, now)
 	}
 	l.checkSilence(b, mtu, now)
-	next := l.fill(b, mtu, now)
+	var next mono.Time
+	if l.pacing == byTrains {
+		next = l.fillTrain(b, mtu, now)
+	} else {
+		next = l.fill(b, mtu, now)
+	}
 	if l.turns.len() > 0 {
 		l.Window.SetConnections(l.connections())
 	}
@@ -127,6 +137,7 @@ func (l *Leg) fill(b *Batch, mtu int, now mono.Time) (next mono.Time) {
 	}
 	clear(l.held)
 	l.held, next = l.held[:0], mono.Never
+	left := 0 // of the train that has begun
 	for l.turns.len() > 0 {
 		sub := *l.turns.first()
 		s := sub.stream
@@ -139,9 +150,15 @@ func (l *Leg) fill(b *Batch, mtu int, now mono.Time) (next mono.Time) {
 			l.held = append(l.held, l.endTurn())
 			continue
 		}
-		room, paced := l.Window.Room(l.inFlight, now)
+		room, paced := left, mono.Never
+		if room <= 0 {
+			room, paced = l.room(now)
+		}
 		if room <= 0 {
 			return min(next, paced)
+		}
+		if l.pacing == byTrains {
+			left = room
 		}
 		if b.full() {
 			return now
@@ -151,13 +168,13 @@ func (l *Leg) fill(b *Batch, mtu int, now mono.Time) (next mono.Time) {
 			continue
 		}
 		stride := s.stride(mtu)
-		quantum := min(perSend(stride), max(1, l.Window.Window()/4/stride)) * stride
+		quantum := l.quantum(stride)
 		burst, ripe := s.take(b, sub, max(1, (min(room, quantum-l.served)+stride-1)/stride), stride, now)
 		switch {
 		case burst != nil:
 			l.launch(burst, now)
-			sub.taken += burst.Size
-			if l.served >= quantum || l.turns.len() == 1 {
+			sub.taken, left = sub.taken+burst.Size, left-burst.Size
+			if l.served >= quantum || l.turns.len() == 1 || l.pacing == byTrains && left <= 0 {
 				l.requeue()
 			}
 		case ripe != mono.Never:
@@ -180,7 +197,10 @@ func (l *Leg) launch(burst *Burst, now mono.Time) {
 	}
 	l.served, l.unasked, l.inFlight = l.served+burst.Size, l.unasked+burst.Size, l.inFlight+burst.Size
 	l.chargeFavour(burst)
-	if burst.Asks || l.unasked >= l.Window.AckEvery() {
+	if l.pacing == byTrains {
+		burst.Hint |= wire.ChunkTrain
+		l.Trains.Sent(burst.Size, now)
+	} else if burst.Asks || l.unasked >= l.Window.AckEvery() {
 		burst.Asks, l.unasked = true, 0
 	}
 	l.flights.push(flight{Burst: *burst, sent: now, behind: l.together})

@@ -128,7 +128,7 @@ func (l *Leg) Acknowledge(a *wire.Ack, now mono.Time) {
 	}
 	if news.Lost = l.expireGaps(now); news != (window.Feedback{}) {
 		news.InFlight = l.inFlight
-		l.Window.Update(news, now)
+		l.update(news, now)
 	}
 }
 

@@ -80,6 +80,8 @@ type Stream struct {
 	queue        window.Queue
 	// strictUntil is when the congestionMemory of its last drop ends.
 	strictUntil mono.Time
+	// slowed is when tooDeep last said so.
+	slowed mono.Time
 
 	// kept has the records with offsets, from the first that is not wholly acknowledged. They end at end.
 	kept fifo[Record]
@@ -129,6 +131,11 @@ func (s *Stream) Empty() bool { return s.waiting.len()+s.kept.len() == 0 }
 
 // Backlogged reports whether more than a batch is waiting.
 func (s *Stream) Backlogged() bool { return s.waitingBytes > maxBatch }
+
+// Draining reports whether it has packets that wait for a crowd's trains, and advances. TCP may then be silent for seconds.
+func (s *Stream) Draining(now mono.Time) bool {
+	return s.first().pacing == byTrains && s.waiting.len() > 0 && s.Stalled(now) <= 0
+}
 
 // Futile reports whether TCP had better send again what s keeps. If it keeps timing out behind old packets, the path is dead, or they lie beyond
 // one that was dropped, so that the receiving program can read none of them. And packets older than maxAge would teach it a timeout of over 3 s.
@@ -276,9 +283,16 @@ func (s *Stream) dequeue(sub *subflow, now mono.Time) {
 	if len(s.subflows) > 1 {
 		waited -= stripedQueue
 	}
-	signal := !r.Retry && now >= s.regrouped && s.queue.Signals(w, waited, len(r.bytes), s.waitingBytes, now)
-	stale := waited > w.MaxWait() && s.waitingBytes > 0 && (!r.Retry || waited > 2*Lifetime)
-	if (stale || signal && r.ecn == packet.NotECT) && (s.congested(now) || waited > w.Patience()) {
+	var signal, drop bool
+	if rtt, _ := w.RTT(); sub.Leg.pacing == byTrains {
+		signal = !r.Retry && s.tooDeep(waited, rtt, now)
+		drop = signal && r.ecn == packet.NotECT
+	} else {
+		signal = !r.Retry && now >= s.regrouped && s.queue.Signals(w, waited, len(r.bytes), s.waitingBytes, now)
+		stale := waited > w.MaxWait() && s.waitingBytes > 0 && (!r.Retry || waited > 2*Lifetime)
+		drop = (stale || signal && r.ecn == packet.NotECT) && (s.congested(now) || waited > w.Patience())
+	}
+	if drop {
 		s.shed(r, now)
 		return
 	}

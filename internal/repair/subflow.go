@@ -165,6 +165,9 @@ func (s *Stream) answered(now mono.Time) bool {
 
 // congested reports whether s must keep its queue short: a path of its can carry no more, or it has lately outrun one. A retransmission would wait behind that queue.
 func (s *Stream) congested(now mono.Time) bool {
+	if s.first().pacing == byTrains {
+		return false
+	}
 	return now < s.strictUntil || slices.ContainsFunc(s.subflows, func(sub *subflow) bool { return sub.Leg.Window.Saturated() })
 }
 
@@ -183,4 +186,10 @@ func (s *Stream) hasRoom(now mono.Time) bool {
 }
 
 // maxWait returns the longest that a packet is worth keeping.
-func (s *Stream) maxWait() time.Duration { return s.first().Window.MaxWait() + 2*s.maxLag }
+func (s *Stream) maxWait() time.Duration {
+	wait := s.first().Window.MaxWait() + 2*s.maxLag
+	if s.first().pacing == byTrains {
+		wait += deepWait
+	}
+	return wait
+}

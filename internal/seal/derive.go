@@ -26,7 +26,7 @@ func derive(from []byte, label string) Secret {
 // laneRoot returns the secret from which a direction's lane keys are derived: Noise's REKEY of Nebula's key, so
 // that this serves only the cipher. No message ever takes that nonce.
 func laneRoot(c config.Cipher, s Secret) []byte {
-	k := NewKey(c, func() Secret { return s }, false, nil)
+	k := NewKey(c, func() Secret { return s }, nil)
 	return k.Seal(nil, new(Nonce).Of(&k, math.MaxUint64), make([]byte, len(s)), nil)[:len(s)]
 }
 

@@ -22,7 +22,7 @@ type Key struct {
 }
 
 // NewKey calls source when the key is used, on any thread, and perhaps again later.
-func NewKey(c config.Cipher, source func() Secret, bulk bool, list *Keys) Key {
+func NewKey(c config.Cipher, source func() Secret, list *Keys) Key {
 	chacha := c == config.CipherChaChaPoly
 	return Key{littleEndian: chacha, lazyCipher: &lazyCipher{list: list, patience: firstIdleSweeps, expand: func() cipher.AEAD {
 		s := source()
@@ -30,7 +30,7 @@ func NewKey(c config.Cipher, source func() Secret, bulk bool, list *Keys) Key {
 			aead, _ := chacha20poly1305.New(s[:]) // the length is right
 			return aead
 		}
-		return gcm.New(&s, bulk)
+		return gcm.New(&s)
 	}}}
 }
 

@@ -12,7 +12,7 @@ import (
 func TestKeyIsExpandedOnlyWhileItIsUsed(t *testing.T) {
 	var list Keys
 	expansions := 0
-	k := NewKey(config.CipherAES, func() Secret { expansions++; return Secret{1} }, false, &list)
+	k := NewKey(config.CipherAES, func() Secret { expansions++; return Secret{1} }, &list)
 	seal := func() []byte { return k.Seal(nil, new(Nonce)[:], []byte("text"), nil) }
 	first := seal()
 	for range 3 * laterIdleSweeps {
@@ -39,7 +39,7 @@ func TestAnExpandedKeyDoesNotKeepItsTunnel(t *testing.T) {
 	var list Keys
 	tunnel := new(Secret)
 	ended := weak.Make(tunnel)
-	NewKey(config.CipherAES, func() Secret { return *tunnel }, false, &list).Seal(nil, new(Nonce)[:], nil, nil)
+	NewKey(config.CipherAES, func() Secret { return *tunnel }, &list).Seal(nil, new(Nonce)[:], nil, nil)
 	if runtime.GC(); ended.Value() != nil {
 		t.Error("the tunnel is still in memory, with its keys")
 	}

@@ -12,7 +12,7 @@ import (
 
 // GRO can put datagrams of any kind in one GSO batch.
 func TestPackedBodiesSurviveTheRestOfTheirBatch(t *testing.T) {
-	k, iv := NewKey(config.CipherAES, func() Secret { return Secret{} }, true, nil), new(Nonce)[:]
+	k, iv := NewKey(config.CipherAES, func() Secret { return Secret{} }, nil), new(Nonce)[:]
 	kinds := []wire.PayloadType{wire.PayloadHead, wire.PayloadSlice, wire.PayloadSlice, wire.PayloadBare}
 	rapid.Check(t, func(t *rapid.T) {
 		var p OpenBuffer

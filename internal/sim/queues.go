@@ -26,6 +26,8 @@ type queues struct {
 	taken   int
 	offered bool
 	written []byte
+	// trainLink is the link that the last datagram came by, if it was of a train, or else -1. Trains do not leave when their packets are read.
+	trainLink int
 	// controlFree is when the last lane control message will have been sent.
 	controlFree mono.Time
 }
@@ -47,6 +49,9 @@ func (p *process) receive(port uint16, d Datagram) {
 	}
 	if slot < 0 || slot >= len(p.ports) || p.ports[slot] != port || len(p.arrivals) >= maxBacklog {
 		return
+	}
+	if p.trainLink = -1; wire.ClaimedChunkHeader(d.Data)&wire.ChunkTrain != 0 {
+		p.trainLink = p.world.Net.LinkOf(d.From, d.To)
 	}
 	// Growing copies the buffer, and leaves earlier datagrams where they are.
 	start, stamp := len(p.arrived), p.clock.read(max(p.world.now, p.host.thaw))

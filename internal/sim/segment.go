@@ -136,5 +136,8 @@ func (w *World) deliveredTCP(to *Host, write []byte) {
 		w.fault("the %d bytes at %d of transfer %d were changed on the way", in.Length, in.Seq-1, s.transfer.id)
 		return
 	}
+	if to.proc != nil && to.proc.trainLink >= 0 && in.Length > 0 {
+		s.peer.link = to.proc.trainLink
+	}
 	s.receive(&in, 0)
 }

@@ -46,11 +46,20 @@ const turn = 128
 
 // RunTurn is Run for a caller that has other work too. After it, Deadline may still be in the past.
 func (q *Queue) RunTurn(now mono.Time) {
-	for fired := 0; fired < turn && q.Deadline() <= now; fired++ {
-		t := q.armed[0].timer
-		t.Stop()
-		t.fire(now)
+	for fired := 0; fired < turn && q.RunFirst(now); {
+		fired++
 	}
+}
+
+// RunFirst fires the earliest timer, and reports whether one was due.
+func (q *Queue) RunFirst(now mono.Time) bool {
+	if q.Deadline() > now {
+		return false
+	}
+	t := q.armed[0].timer
+	t.Stop()
+	t.fire(now)
+	return true
 }
 
 // Set replaces the deadline. mono.Never stops the timer.

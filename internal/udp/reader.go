@@ -44,6 +44,7 @@ type Reader struct {
 	headers  []mmsghdr
 	slots    []readSlot
 	messages []Message
+	kept     int // see Keep
 }
 
 type readSlot struct {
@@ -83,15 +84,18 @@ func (r *Reader) rearm(i int) {
 	hdr.SetControllen(len(r.slots[i].control.bytes()))
 }
 
+// Keep has later reads leave the first n messages as they are, and return them ahead of the new ones.
+func (r *Reader) Keep(n int) { r.kept = n }
+
 // Read takes up to limit waiting messages in one system call. It never blocks:
 // the result is empty when nothing waits.
 func (r *Reader) Read(s *Socket, limit int) ([]Message, error) {
-	limit = min(limit, len(r.headers))
+	limit = min(limit, len(r.headers)-r.kept)
 	if limit <= 0 {
 		return nil, nil
 	}
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd),
-		uintptr(unsafe.Pointer(&r.headers[0])), uintptr(limit), 0, 0, 0)
+		uintptr(unsafe.Pointer(&r.headers[r.kept])), uintptr(limit), 0, 0, 0)
 	if errno == unix.EAGAIN {
 		return nil, nil
 	} else if errno != 0 {
@@ -99,12 +103,12 @@ func (r *Reader) Read(s *Socket, limit int) ([]Message, error) {
 	}
 	wall := time.Now()
 	now := mono.At(wall)
-	for i := range int(n) {
+	for i := r.kept; i < r.kept+int(n); i++ {
 		header, slot, m := &r.headers[i], &r.slots[i], &r.messages[i]
 		start, size := i*slotStride, int(header.len)
 		*m = Message{Data: r.data[start : start+size : start+SlotSize], Segment: size, From: slot.from.get(), Stamp: now}
 		m.readControl(slot.control.bytes()[:header.hdr.Controllen], wall.UnixNano())
 		r.rearm(i)
 	}
-	return r.messages[:n], nil
+	return r.messages[:r.kept+int(n)], nil
 }

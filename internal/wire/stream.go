@@ -24,6 +24,8 @@ const (
 	ChunkQueued ChunkHeader = 1 << 61
 	// ChunkStriped says that the stream takes other legs too.
 	ChunkStriped ChunkHeader = 1 << 60
+	// ChunkTrain says that the datagram is one of several that left together, and that only the last of them Asks.
+	ChunkTrain ChunkHeader = 1 << 59
 )
 
 // NewChunkHeader packs the fields that the methods below return.
