@@ -33,7 +33,7 @@ import (
 // Limits on a fabric's size.
 const (
 	MaxPaths = 256
-	MaxPorts = 1024 // hosts
+	MaxPorts = 4096 // hosts
 	MaxLinks = 4    // of a host
 )
 

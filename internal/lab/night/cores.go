@@ -8,38 +8,31 @@ type cores struct {
 	lab []int
 	// render also runs both ends of the traffic.
 	render []int
-	// sites are for each site's filers and lighthouse.
-	sites [][]int
+	// first is for the filers and lighthouse of the first site, which is the busiest, and others for those of the rest.
+	first, others []int
 }
 
-// divide shares out 32 cores as 9 for the lab, 14 for render hosts, and 4, 3 and 2 for three sites, the first of
-// which is the busiest. With no tunnel the hosts need fewer and the lab more, since nothing else holds TCP
-// back. With fewer than 16 cores, or too many sites, all share all.
-func divide(cpus []int, sites int, tunnel bool) cores {
-	c := cores{lab: cpus, render: cpus}
-	apart := len(cpus) >= 16 && sites <= 4
-	take := func(of32 int) (taken []int) {
-		if !apart {
-			return cpus
-		}
-		n := of32 * len(cpus) / 32
-		taken, c.render = c.render[:n], c.render[n:]
-		return taken
+// divide shares out 32 cores as 4 for the first site's servers, 5 for the others', 9 for the lab and 14 for render
+// hosts. With no tunnel the hosts need fewer and the lab more, since nothing else holds TCP back.
+// With fewer than 16 cores, all share all.
+func divide(cpus []int, tunnel bool) cores {
+	if len(cpus) < 16 {
+		return cores{cpus, cpus, cpus, cpus}
 	}
-	busiest, lab := 4, 9
+	ends := []int{4, 9, 18}
 	if !tunnel {
-		busiest, lab = 2, 16
+		ends = []int{3, 6, 21}
 	}
-	for site := range sites {
-		c.sites = append(c.sites, take(max(busiest-site, 2)))
-	}
-	c.lab = take(lab)
-	return c
+	first, others, lab := ends[0]*len(cpus)/32, ends[1]*len(cpus)/32, ends[2]*len(cpus)/32
+	return cores{first: cpus[:first], others: cpus[first:others], lab: cpus[others:lab], render: cpus[lab:]}
 }
 
 func (c cores) of(h plan.Host) []int {
-	if h.Role == plan.Render {
+	switch {
+	case h.Role == plan.Render:
 		return c.render
+	case h.Site == 0:
+		return c.first
 	}
-	return c.sites[h.Site]
+	return c.others
 }

@@ -108,7 +108,7 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 		return nil, err
 	}
 	cpus := netns.CPUs()
-	f := &farm{Options: o, cores: divide(cpus, o.Farm.Sites, o.Subject.Binary != "")}
+	f := &farm{Options: o, cores: divide(cpus, o.Subject.Binary != "")}
 	if err := netns.Confine(f.cores.render); err != nil {
 		return nil, err
 	}

@@ -54,8 +54,9 @@ type Phase struct {
 	// FilerCPU is the CPU-seconds of the first filer's daemon for each Gbit of its files, and RenderCPU the render hosts'.
 	FilerCPU  float64 `json:"filer_cpu"`
 	RenderCPU float64 `json:"render_cpu"`
-	// The loads are until Most.
+	// The loads are until Most. FilerLoad is of the first site's servers, and OthersLoad of the other sites'.
 	FilerLoad  Load `json:"filer_load"`
+	OthersLoad Load `json:"others_load"`
 	RenderLoad Load `json:"render_load"`
 	LabLoad    Load `json:"lab_load"`
 	// Overdue is the share of packets that the lab delivered over 1 ms late, and Behind over 5 ms.

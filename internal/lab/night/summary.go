@@ -207,7 +207,8 @@ func (f *farm) countLab(r *record, most time.Duration, p *Phase) {
 	if i := slices.IndexFunc(r.samples[1:], func(s sample) bool { return s.at >= most }); i >= 0 {
 		atMost = r.samples[1+i]
 	}
-	p.FilerLoad, p.RenderLoad, p.LabLoad = load(f.cores.sites[0], first, atMost), load(f.cores.render, first, atMost), load(f.cores.lab, first, atMost)
+	p.FilerLoad, p.OthersLoad = load(f.cores.first, first, atMost), load(f.cores.others, first, atMost)
+	p.RenderLoad, p.LabLoad = load(f.cores.render, first, atMost), load(f.cores.lab, first, atMost)
 	p.PlainMbit = 8e-6 * float64(atMost.plainBytes-first.plainBytes) / (atMost.at - first.at).Seconds()
 	var packets, released, overdue, behind uint64
 	for t, a := range first.trunks {

@@ -48,8 +48,12 @@ func rows() []row {
 		{"Calls: median/p99, +ms", false, func(p Phase) string { return f("%.0f/%.0f", ms(p.Calls.P50), ms(p.Calls.P99)) }},
 		{"Stalled jobs; longest, s", false, func(p Phase) string { return f("%d/%d; %.1f", p.Stalls, p.Jobs, p.LongestStall) }},
 		{"CPU-s a Gbit: filer/render", false, func(p Phase) string { return f("%.2f/%.2f", p.FilerCPU, p.RenderCPU) }},
-		{"Cores: filer/render/lab, %", true, func(p Phase) string { return percent(p.FilerLoad.Busy, p.RenderLoad.Busy, p.LabLoad.Busy) }},
-		{"Of which stolen", true, func(p Phase) string { return percent(p.FilerLoad.Stolen, p.RenderLoad.Stolen, p.LabLoad.Stolen) }},
+		{"Cores: filer/others/render/lab, %", true, func(p Phase) string {
+			return percent(p.FilerLoad.Busy, p.OthersLoad.Busy, p.RenderLoad.Busy, p.LabLoad.Busy)
+		}},
+		{"Of which stolen", true, func(p Phase) string {
+			return percent(p.FilerLoad.Stolen, p.OthersLoad.Stolen, p.RenderLoad.Stolen, p.LabLoad.Stolen)
+		}},
 		{"Lab: 1/5 ms late, %; lost", true, func(p Phase) string { return f("%.1f/%.1f; %d", 100*p.Overdue, 100*p.Behind, p.BacklogDrops) }},
 		{"The machine's limit", true, Phase.machineLimit},
 	}
@@ -62,9 +66,12 @@ func (p Phase) machineLimit() string {
 		limits = append(limits, "lab")
 	}
 	if p.RenderLoad.Busy > mostBusy {
-		limits = append(limits, "cores")
+		limits = append(limits, "render")
 	}
-	if max(p.FilerLoad.Stolen, p.RenderLoad.Stolen, p.LabLoad.Stolen) > mostStolen {
+	if max(p.FilerLoad.Busy, p.OthersLoad.Busy) > mostBusy {
+		limits = append(limits, "filers")
+	}
+	if max(p.FilerLoad.Stolen, p.OthersLoad.Stolen, p.RenderLoad.Stolen, p.LabLoad.Stolen) > mostStolen {
 		limits = append(limits, "steal")
 	}
 	if limits == nil {
