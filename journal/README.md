@@ -37,6 +37,7 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 
 | Entry | Decides |
 |---|---|
+| [The night](night.md) | Where the main job's time goes at full size, and how the lab measures it |
 | [Repair](repair.md) | A transfer crosses as a stream, and the tunnel repairs its losses |
 | [The window](window-controller.md) | What paces a lane |
 | [Striping](striping.md) | One connection on every path, as a switch |

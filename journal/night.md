@@ -1,0 +1,96 @@
+# The night: where the time goes
+
+**At e3a2b90a a farm's night takes 1.9 to 2.0 times its limit, and plain TCP 1.5 to 1.9.** In both crowded phases the tunnel is the slower, because its daemons fill the render hosts' cores.
+
+Every earlier headline was of one pair, on links that pass super-packets whole. `lanelab night` runs 900 real daemons on links that carry datagrams one by one. [The lab's page](../docs/lab.md#night) defines the job and each row.
+The limit is the busiest trunk's bytes over its rate, at 1,440 bytes of payload in 1,500. No disk is involved.
+
+## e3a2b90a
+
+A quiet 32-vCPU Zen 3 VM on Linux 6.18, with the release's cipher. Seeds 1466 to 1468 were fresh, and the subjects took turns on each. Times are in seconds. A single figure is of seed 1467, the best night of the three, and a range is of all.
+
+| | Start | Scenes | Frames | Caches |
+|---|---|---|---|---|
+| GB | | 4.5 | 2.2 | 2.2 |
+| The limit | | 12.1 | 6.1 | 6.0 |
+| Half of the hosts are done | 4.0 | 11.5 | 8.1 | 10.4 |
+| 90% | 5.4 | 15.9 | 9.8 | 16.0 |
+| The last | 5.6 (5.6–8.7) | 19.1 | 11.4 | 16.0 |
+| **Times the limit** | | **1.31–1.63** | **1.88–2.62** | **2.67–2.80** |
+| The first 90% of hosts, % of their time: computing | 2 | 2 | 2 | 68 |
+| Waiting for a core | 11 | 83 | 97 | 20 |
+| For the trunk | 0 | 0 | 0 | 0 |
+| For a window or one path | 0 | 3 | 1 | 13 |
+| For the peer, or in the start to be launched | 86 | 12 | 1 | 0 |
+| Why the last tenth were last | | All 90 had stalled | All 90 awaited a core | One large file |
+| The busiest trunk: idle until its 90% | | 4.8 | 3.9 | 9.8 |
+| Idle after that | | 1.5 | 1.2 | 0 |
+| Carrying headers, probes and repeats | | 0.7 | 0.4 | 0.2 |
+| Dropping, % | | 5.2–6.2 | 1.1–1.7 | 0 |
+| Datagrams for each segment, both ways | | 1.44–1.50 | 1.76–1.82 | 1.50–1.56 |
+| Calls, ms over the round trip: median | | 21–36 | 51–120 | 2 |
+| The slowest 1% | | **1,537–2,705** | **1,993–2,361** | 22–23 |
+| Jobs that stalled for over 3 s, of 1,788 | | **742–1,313** | 0–6 | 0 |
+| CPU-seconds a Gbit: the busiest filer | | 2.0–2.4 | 3.5–3.8 | 2.2–2.3 |
+| Render hosts | | 5.8–7.0 | 8.0–8.5 | |
+| Cores, % busy: that filer's 4 | 20 | 58–68 | 82–86 | 49–52 |
+| The render hosts' 14 | 95 | 99–100 | 100 | 35 |
+| The fabric's 9 | 23 | 71–77 | 74–77 | 52–53 |
+| Stolen, % at most | 0 | 3 | 3 | 0 |
+| Packets that the fabric delivered 1 ms late, % | 0–1.3 | 0.4–0.8 | 0.8–1.7 | 0 |
+
+| Times the limit | Scenes | Frames | Caches | The night |
+|---|---|---|---|---|
+| Default | 1.31–1.63 | 1.88–2.62 | 2.67–2.80 | 1.92–2.00 |
+| `lanes.stripe` | 1.32–1.74 | 1.62–1.82 | 1.37–2.24† | 1.41–1.84 |
+| No tunnel | 1.14–1.21 | 1.15–1.32 | 2.43–3.98 | 1.47–1.91 |
+| The default, in an earlier rig that shares no code with the lab | 1.22–1.50 | 1.93–1.96 | 2.52–2.55 | 1.72–1.86 |
+
+† The third filer then had two cores of its own, which also took its packets. The smaller sites now share five.
+
+| With no tunnel | Scenes | Frames | Caches |
+|---|---|---|---|
+| Half, 90% and the last | 7.7, 11.5, 13.8 | 4.6, 6.0, 7.2 | 9.1, 14.6, 14.6 |
+| Waiting for the trunk, a window, the peer, % | 89, 6, 4 | 89, 9, 2 | 0, 100, 0 |
+| Dropping, % | 5.7–6.3 | 4.7–4.8 | 0–0.1 |
+| Calls, ms over the round trip: median; the slowest 1% | 20; 74–135 | 20; 44–46 | 0–1; 29–36 |
+| Jobs that stalled | 0–1 | 0–2 | 0 |
+
+No byte was wrong, and no promise broken, in any run.
+
+### What it shows
+
+- **The machines are busy, so each needs less to do.** A render host's daemon computes for 2% of the time. But 894 share 14 cores, so it nearly always has a thread waiting. At the limit those cores allow under 4 CPU-seconds a Gbit, with the kernel's receiving and the applications.
+- **Drops do not make the tail.** Plain TCP loses as much on the same trunk, and has no stalls and calls within 135 ms. We had guessed that a full queue alone sent calls to TCP's timer. The slow calls and stalls come with the full cores.
+- **The filer is the next wall in frames**, at 85% of four cores while the trunk is 40% idle.
+- **Caches wait for their paths**, with or without a tunnel. Four connections use four of eight, and the largest file alone needs 2.4 times the limit on one. Only striping removes that.
+- **The shared cores belong to the lab.** A real farm's hosts have their own, so these figures are the worst case of a farm whose cores are busy rendering.
+
+### Agreement with the earlier rig
+
+That rig draws the same night from the same seed, and ran in turn with the lab. The ranges overlap in scenes and frames, and its CPU a Gbit (2.1–2.2 and 3.3 at the filer, 5.8–6.5 and 8.8–9.0 at render hosts) and stalls (590–1,007) are the lab's.
+Its whole night was 3 to 14% shorter. It gives render hosts 15 cores, and runs their kernels' receiving on its fabric's. The lab gives them 14, and charges them for it.
+
+## Making the fabric keep up
+
+The earlier rig delivered 16 to 29% of plain TCP's packets over 5 ms late, which made no tunnel look worse than it is (1.29–1.55 in the crowded phases, with calls of 500 to 900 ms). The lab's first try was no better. These are of scenes with no tunnel, one run each:
+
+| Design | Fabric's cores, % busy | 1 ms late, % |
+|---|---|---|
+| Delay lines and traffic in one process, on 9 cores | 94 | 54 |
+| The lines' threads at the highest priority | 95 | 49 |
+| And a tick of 300 µs, for 100 | 91 | 41 |
+| The lines in a process of their own, with the traffic on the render hosts' cores | 88 | 47 |
+| And filers receive on their own cores | 85 | 21 |
+| And so do render hosts | 84 | 12.5 |
+| And a tick of 250 µs (not kept) | 75 | 14.5 |
+| **And 16 cores, which a farm with no daemons can spare** | 64–66 | **1.6–3.5**, and 0.1–0.2 by 5 ms |
+
+- **An interrupt between cores is dear in a VM.** The router used to take each packet on another core, to keep flows in order. On four cores, sending and ending those interrupts was 35% of all time, and the load fell from 79 to 52% without them. The night's router now forwards on the sender's core, as every row above does.
+- **The lines need their own process.** Pinning their threads is not enough in Go: a collection or a preemption makes them wait for threads on the full cores. We argued that from the runtime's design, and did not time it.
+- **Hosts must take their own packets.** Otherwise each acknowledgement runs the sender's TCP in the line's thread. We had expected that interrupt to cost more than it saved.
+
+## What the time's split cannot say
+
+The scheduler counts each thread's wait, so a daemon with one starved thread counts as waiting for a core even while its bytes queue in the trunk. The rest is shared out by `TCP_INFO`'s busy and limited times, and by whether the trunk was 90% full in each 100 ms.
+From outside the daemon, its window cannot be told from one full path. Sampling 5,000 sockets and 10,000 threads during the burst would have loaded the cores that it measures, so each is read once, when its host is done.
