@@ -30,7 +30,8 @@ var kernelReselects = sync.OnceValue(func() bool {
 	return err == nil && string(text) != "0\n"
 })
 
-// sendmmsg sends messages through the send socket's one ring.
+// sendmmsg sends messages through the send socket's one ring. Its system calls are raw, as
+// an ordinary one wakes the runtime's monitor, which costs a mostly idle host more than the send.
 func (o *sendSocket) sendmmsg(messages []mmsghdr, how fragmenting, now mono.Time) (int, unix.Errno) {
 	reselects, lost := kernelReselects(), false
 	if reselects || o.ipv6 {
@@ -93,8 +94,9 @@ func (o *sendSocket) renewAndSend(messages []mmsghdr, how fragmenting, must bool
 func (o *sendSocket) renewRoute(messages []mmsghdr, now mono.Time) (int, unix.Errno) {
 	// Setting this option drops the socket's route and ring, and the probe restores the route.
 	// Connecting again would do both, but would also change the socket's hash and IPv6 flow label.
-	_ = unix.SetsockoptInt(o.fd, unix.SOL_SOCKET, unix.SO_DONTROUTE, 0)
-	_ = unix.Sendto(o.fd, nil, unix.MSG_CONFIRM|msgProbe, nil)
+	var off int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(o.fd), unix.SOL_SOCKET, unix.SO_DONTROUTE, uintptr(unsafe.Pointer(&off)), unsafe.Sizeof(off), 0)
+	_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, uintptr(o.fd), 0, 0, unix.MSG_CONFIRM|msgProbe, 0, 0)
 	o.routeless.Store(o.lostRoute())
 	sent, errno := sendmmsg(o.fd, messages[:1])
 	if errno == 0 {
@@ -108,8 +110,9 @@ func (o *sendSocket) empty() bool { return unsent(o.fd) == 0 }
 
 // unsent returns the memory that a socket's datagrams take while they are still in the host, or 0 if that is unknown.
 func unsent(fd int) int {
-	queued, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
-	return queued
+	var queued int32
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCOUTQ, uintptr(unsafe.Pointer(&queued)))
+	return int(queued)
 }
 
 func currentCPU() int {
