@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"laneway/internal/mono"
 	"laneway/internal/udp"
 	"laneway/internal/wire"
 )
@@ -85,5 +86,7 @@ func (w *worker) awaitTrain(s *source, waits int) bool {
 		s.trainWait += s.trainWait / 2
 	}
 	s.trainWait = min(max(s.trainWait, minTrainWait), maxTrainWait)
+	start := mono.Now()
+	defer func() { w.waited += mono.Now().Sub(start) }()
 	return staysEmpty(w.epoll, s.trainWait)
 }

@@ -36,6 +36,8 @@ type worker struct {
 	brief, sharer bool
 	// free says that this round has one source, and that the worker may keep its P while it waits for more of it.
 	free bool
+	// waited is how much of the round was such a wait, which is a break and no stall.
+	waited time.Duration
 	// napping says that its last sleep, or nap, brought work within napTime.
 	napping bool
 	// drowsyUntil is a little after its last long sleep ended.
@@ -69,9 +71,9 @@ func (pl *pool) work() {
 		}
 		paired := w.round(ready, start)
 		end := mono.Now()
-		took := end.Sub(start)
+		took := end.Sub(start) - w.waited
 		w.cpuBudget.note(took-w.carried.allowedTime(), end)
-		if paired {
+		if paired || w.waited > 0 {
 			busySince = end
 		}
 		width = w.nextWidth(width, len(ready), took, end)
@@ -146,7 +148,7 @@ func (w *worker) sleep(events []unix.EpollEvent) []unix.EpollEvent {
 // round gives each source that is due one batch. The queues' packets share their sends.
 // It reports whether one of the sources had another worker already.
 func (w *worker) round(ready []unix.EpollEvent, now mono.Time) (paired bool) {
-	w.carried = load{}
+	w.carried, w.waited = load{}, 0
 	w.free, w.out.Drowsy = len(ready) == 1 && w.linger > 0 && !w.audience.many(now), now < w.drowsyUntil
 	ready = slices.DeleteFunc(ready, func(e unix.EpollEvent) bool {
 		switch e.Fd {
