@@ -51,9 +51,10 @@ func (f *failover) check(l *lane, now mono.Time) {
 		sameQueue := other.path != nil && other.path.RTT.Queued() && p.RTT.Smoothed > other.path.RTT.Min+path.StandingQueue
 		return sameQueue && l.loss() < min(4*other.loss(), path.FairLoss+maxCrowdLoss)
 	}
+	mishap := now < f.demand.crowdedUntil && l.lostATrainOrTwo()
 	if l.load.Bulk > 1 && slices.ContainsFunc(f.lanes, explains) { // so there are more transfers than lanes
 		p.Excuse(now)
-	} else if l.dropped && l.loss() > tolerance && now >= l.suspicions.At && !p.LossSuspected() && !slices.ContainsFunc(f.lanes, lossier) {
+	} else if l.dropped && l.loss() > tolerance && !mishap && now >= l.suspicions.At && !p.LossSuspected() && !slices.ContainsFunc(f.lanes, lossier) {
 		l.suspicions.Forgive(slowInterval, now)
 		l.suspicions.Fail(f.host.Rand, path.ReportInterval, path.RetestInterval*2/3, now) // before jitter
 		p.SuspectLoss(l.loss())

@@ -62,6 +62,8 @@ type lane struct {
 	lostTail uint32
 	// These fade with rateMemory.
 	recentSent, recentLost, recentMarked float64
+	// lossyReports counts the reports that showed data missing, and fades with slowInterval.
+	lossyReports float64
 
 	sampled        mono.Time
 	traffic        plane.Traffic // at sampled
@@ -104,6 +106,10 @@ type lastLeg struct {
 }
 
 func (l *lane) loss() float64 { return min(1, l.recentLost/max(1, l.recentSent)) }
+
+// lostATrainOrTwo reports whether a lane that sends trains has had no more than the odd mishap. One that meets a full
+// queue is most of what such a lane has lately sent, where a lossy path takes something of train after train.
+func (l *lane) lostATrainOrTwo() bool { return l.load.Streams > 0 && l.lossyReports < 2 }
 
 // isQueued and isFull outlast the lull that follows each of TCP's losses.
 func (l *lane) isQueued(now mono.Time) bool { return now.Sub(l.queued) < 2*slowInterval }
@@ -250,6 +256,7 @@ func (l *lane) progress(p wire.Progress, fullSize int, delay time.Duration, now 
 		l.recentMarked += float64(min(uint32(p.Marked-l.marked), covered))
 		if arrived < covered {
 			l.dropped, l.droppedAt = true, now
+			l.lossyReports++
 		}
 	}
 	missing := l.lost + uint64(max(0, int32(reached-p.Count-uint32(l.lost))))
@@ -299,6 +306,7 @@ func (l *lane) sample(heavy bool, now mono.Time) (moved uint64) {
 	l.txRate, l.rxRate = l.rates(t, span)
 	keep := 1 - path.Gain(span, 2*l.memory())
 	l.recentSent, l.recentLost, l.recentMarked = keep*l.recentSent, keep*l.recentLost, keep*l.recentMarked
+	l.lossyReports *= 1 - path.Gain(span, slowInterval)
 	l.sampled, l.traffic = now, t
 	if l.load.Bulk > l.transfers {
 		l.joined = now
