@@ -15,6 +15,7 @@ umask: 0o022
 contents:
   - {src: "${STAGE}/laneway", expand: true, dst: /usr/bin/laneway, file_info: {mode: 0755}}
   - {src: packaging/laneway.service, dst: /usr/lib/systemd/system/laneway.service}
+  - {src: packaging/laneway-guard.service, dst: /usr/lib/systemd/system/laneway-guard.service}
   - {src: packaging/laneway-fleet.service, dst: /usr/lib/systemd/system/laneway-fleet.service}
   - {src: packaging/laneway-fleet-files.service, dst: /usr/lib/systemd/system/laneway-fleet-files.service}
   - {src: packaging/laneway.default, dst: /etc/default/laneway, type: config|noreplace}

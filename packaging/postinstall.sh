@@ -21,6 +21,8 @@ laneway() { runuser -u "${user:-root}" -- /usr/bin/laneway "$@" </dev/null; }
 systemctl try-restart laneway-fleet.service || echo "laneway-fleet did not restart: see journalctl -u laneway-fleet" >&2
 pid=$(unit MainPID)
 [ "${pid:-0}" != 0 ] || exit 0
+# A handover starts no unit.
+systemctl start laneway-guard.service || true
 
 config=$(unit ExecStart | sed -n 's/.* --\?config[ =]\([^ ]*\).*/\1/p')
 if [ "$config" = '${LANEWAY_CONFIG}' ]; then
