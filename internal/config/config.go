@@ -164,7 +164,6 @@ type Tun struct {
 	Dev                        string // empty lets the kernel choose
 	MTU                        int
 	TxQueue                    int // 0 when unset
-	DropLocalBroadcast         bool
 	DropMulticast              bool
 	Routes                     []Route
 	UnsafeRoutes               []UnsafeRoute // in file order: of equal prefixes, the last wins

@@ -98,7 +98,6 @@ func settings(c *Config) []setting {
 		fixed("tun.dev", &c.Tun.Dev, soft(text)),
 		live("tun.mtu", &c.Tun.MTU, soft(integer(68, math.MaxUint16))),
 		fixed("tun.tx_queue", &c.Tun.TxQueue, soft(natural)),
-		fixed("tun.drop_local_broadcast", &c.Tun.DropLocalBroadcast, flag),
 		fixed("tun.drop_multicast", &c.Tun.DropMulticast, flag),
 		live("tun.routes", &c.Tun.Routes, softIf(&c.Tun.Disabled, listOf(route))),
 		live("tun.unsafe_routes", &c.Tun.UnsafeRoutes, softIf(&c.Tun.Disabled, listOf(unsafeRoute))),
@@ -219,6 +218,7 @@ var inertKeys = []string{
 	"handshakes.trigger_buffer", "handshakes.query_buffer", "firewall.conntrack.routine_cache_timeout",
 	"firewall.conntrack.max_connections", // in older sample files, though no Nebula reads it
 	"listen.batch", "counters.try_promote", "counters.requery_every_packets",
+	"tun.drop_local_broadcast", // which Laneway always does
 	"tun.pin_threads", "tun.pin_threads_key", "tun.cpu_affinity",
 	"sshd.listen", "sshd.host_key", "sshd.authorized_users", "sshd.trusted_cas", "sshd.sandbox_dir",
 	"handshakes.repair_delay", "handshakes.max_pending_responders", "handshakes.max_responders_per_peer",

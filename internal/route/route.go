@@ -31,8 +31,8 @@ func New(networks []netip.Prefix, tun config.Tun, system []config.UnsafeRoute) *
 	t := &Table{overlay: slices.Clone(networks), dropMulticast: tun.DropMulticast, standIns: map[netip.Addr][]netip.Addr{}}
 	for _, n := range networks {
 		t.ignored = append(t.ignored, n.Addr())
-		// A /31 has two hosts and no broadcast address (RFC 3021).
-		if tun.DropLocalBroadcast && n.Addr().Is4() && n.Bits() < 31 {
+		// Linux takes the broadcast address for no host's. A /31 has two hosts and no such address (RFC 3021).
+		if n.Addr().Is4() && n.Bits() < 31 {
 			t.ignored = append(t.ignored, broadcast(n))
 		}
 	}
@@ -84,8 +84,8 @@ func (t *Table) StandIns(peer netip.Addr) []netip.Addr {
 	return t.standIns[peer]
 }
 
-// Ignores reports whether f goes to this host's own address, or is a broadcast
-// or multicast that the configuration drops. Lookup fails for such a flow, but
+// Ignores reports whether f goes to this host's own address, or is a broadcast,
+// or a multicast that the configuration drops. Lookup fails for such a flow, but
 // unlike one with no route it earns no reject.
 func (t *Table) Ignores(f *packet.Flow) bool { return t.ignores(f.DstAddr()) }
 

@@ -64,12 +64,11 @@ func TestIgnoredDestinations(t *testing.T) {
 		ignored []string
 	}{
 		{config.Tun{}, nil},
-		{config.Tun{DropLocalBroadcast: true}, []string{"10.0.0.255"}},
 		{config.Tun{DropMulticast: true}, []string{"224.0.0.251", "ff02::1"}},
 	} {
 		table := route.New(networks, c.tun, everything)
 		for _, dst := range []string{"10.0.0.1", "fd00::1", "10.0.0.2", "10.9.0.1", "10.0.0.255", "224.0.0.251", "ff02::1"} {
-			want := dst == "10.0.0.1" || dst == "fd00::1" || slices.Contains(c.ignored, dst)
+			want := dst == "10.0.0.1" || dst == "fd00::1" || dst == "10.0.0.255" || slices.Contains(c.ignored, dst)
 			f := to(addr(dst), 1)
 			if _, _, ok := table.Lookup(f); ok == want || table.Ignores(f) != want {
 				t.Errorf("%+v, %s: routed %v, ignored %v", c.tun, dst, ok, table.Ignores(f))
