@@ -70,7 +70,7 @@ linters:
             - {pkg: laneway/internal/fleet, desc: *later}
         linux:
           list-mode: lax
-          files: ["!$test", "**/internal/**", *proof, *wiring, *fleet, &linux "!**/internal/{tun,udp,nic,nldump,affinity,pump,netstack,proxy,upgrade,dns,statedir}/**"]
+          files: ["!$test", "**/internal/**", *proof, *wiring, *fleet, &linux "!**/internal/{tun,udp,nic,nldump,affinity,pump,netstack,proxy,upgrade,dns,statedir,safefile}/**"]
           deny:
             - {pkg: laneway/internal/tun, desc: *later}
             - {pkg: laneway/internal/udp, desc: *later}
@@ -82,6 +82,7 @@ linters:
             - {pkg: laneway/internal/upgrade, desc: *later}
             - {pkg: laneway/internal/dns, desc: *later}
             - {pkg: laneway/internal/statedir, desc: *later}
+            - {pkg: laneway/internal/safefile, desc: *later}
             - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
         state-machines:
           list-mode: lax

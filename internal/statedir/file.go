@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"laneway/internal/safefile"
 )
 
 // MaxSize is the most that one file holds.
@@ -66,21 +68,7 @@ func (d Dir) Write(f File, data []byte) error {
 	if len(data) > MaxSize {
 		return fmt.Errorf("%s: %d bytes are over the limit of %d", d.Path(f), len(data), MaxSize)
 	}
-	return d.change(func() error {
-		// The name is fixed, so that writers that are killed leave one such file at most.
-		temp := filepath.Join(string(d), "."+f.Name+".tmp")
-		_ = os.Remove(temp) // if it stays, the next call says so
-		file, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
-			return err
-		}
-		defer os.Remove(temp)
-		_, err = file.Write(f.encode(data))
-		if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-			return err
-		}
-		return os.Rename(temp, d.Path(f))
-	})
+	return d.change(func() error { return safefile.Overwrite(d.Path(f), f.encode(data)) })
 }
 
 // Remove deletes f durably, if it exists.
@@ -88,7 +76,7 @@ func (d Dir) Remove(f File) error {
 	if d == None {
 		return nil
 	}
-	if err := d.change(func() error { return os.Remove(d.Path(f)) }); !errors.Is(err, fs.ErrNotExist) {
+	if err := d.change(func() error { return safefile.Remove(d.Path(f)) }); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

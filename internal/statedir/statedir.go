@@ -7,7 +7,6 @@ package statedir
 import (
 	"cmp"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -16,6 +15,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"laneway/internal/safefile"
 )
 
 // systemDir is what StateDirectory= in the unit makes. The daemon never makes it, so a trial run leaves nothing behind.
@@ -70,47 +71,53 @@ func (d Dir) Create() error {
 	if d == None {
 		return nil
 	}
-	if err := mkdirSynced(filepath.Clean(string(d))); err != nil {
+	if err := safefile.MkdirAll(string(d)); err != nil {
 		return err
 	}
 	var st unix.Stat_t
 	if err := unix.Stat(string(d), &st); err != nil {
 		return &fs.PathError{Op: "stat", Path: string(d), Err: err}
 	}
-	if st.Mode&unix.S_IFMT != unix.S_IFDIR || int(st.Uid) != os.Geteuid() || st.Mode&0o022 != 0 {
-		return fmt.Errorf("%s must be a directory of user %d, to which no other can write", d, os.Geteuid())
+	switch {
+	case st.Mode&unix.S_IFMT != unix.S_IFDIR || int(st.Uid) != os.Geteuid():
+		return fmt.Errorf("%s must be a directory of user %d: chown it, or name a new folder inside it", d, os.Geteuid())
+	case st.Mode&unix.S_IWOTH != 0:
+		return fmt.Errorf("any user can write to %[1]s: run 'chmod 700 %[1]s', or name a new folder inside it", d)
+	case st.Mode&unix.S_IWGRP != 0:
+		return d.shutGroupOut()
 	}
 	return nil
 }
 
-// mkdirSynced is os.MkdirAll, but each new directory outlasts a loss of power.
-func mkdirSynced(path string) error {
-	if _, err := os.Stat(path); !os.IsNotExist(err) {
+// shutGroupOut undoes Kubernetes' fsGroup, which opens a whole volume to its group at each mount. A directory that another user does use is left as it is.
+func (d Dir) shutGroupOut() error {
+	if err := d.checkOwners(); err != nil {
 		return err
 	}
-	parent := filepath.Dir(path)
-	if err := mkdirSynced(parent); err != nil {
+	if err := os.Chmod(string(d), 0o700); err != nil {
 		return err
 	}
-	dir, err := os.Open(parent)
-	if err != nil {
-		return err
-	}
-	return errors.Join(os.MkdirAll(path, 0o700), dir.Sync(), dir.Close())
+	return d.checkOwners()
 }
 
-// change runs edit while no other writer is in the directory, and then puts the directory's entries on disk.
+func (d Dir) checkOwners() error {
+	entries, err := os.ReadDir(string(d))
+	for _, e := range entries {
+		var st unix.Stat_t
+		path := filepath.Join(string(d), e.Name())
+		if unix.Lstat(path, &st) == nil && st.Uid != 0 && int(st.Uid) != os.Geteuid() {
+			return fmt.Errorf("%q is of user %d, whose group can write there: remove it, or give the daemon a directory of its own", path, st.Uid)
+		}
+	}
+	return err
+}
+
+// change runs edit while no other writer is in the directory.
 func (d Dir) change(edit func() error) error {
-	dir, err := os.Open(string(d))
+	lock, err := safefile.Lock(string(d))
 	if err != nil {
 		return err
 	}
-	defer dir.Close() // which unlocks it
-	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
-		return &fs.PathError{Op: "flock", Path: string(d), Err: err}
-	}
-	if err := edit(); err != nil {
-		return err
-	}
-	return dir.Sync()
+	defer lock.Close()
+	return edit()
 }

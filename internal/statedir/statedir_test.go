@@ -71,6 +71,23 @@ func TestSharedDirectoryIsRefused(t *testing.T) {
 	}
 }
 
+func TestADirectoryThatWasOpenedToItsGroupIsShutAgain(t *testing.T) {
+	d := created(t)
+	mode := func() fs.FileMode {
+		info, err := os.Stat(string(d))
+		must(t, err)
+		return info.Mode().Perm()
+	}
+	must(t, errors.Join(d.Write(notes, []byte("kept")), os.Chmod(string(d), 0o770), d.Create()))
+	if data, err := d.Read(notes); string(data) != "kept" || mode() != 0o700 {
+		t.Errorf("read %q and %v, with the mode %o", data, err, mode())
+	}
+	must(t, errors.Join(os.Chmod(string(d), 0o770), os.Chown(d.Path(notes), 4321, -1)))
+	if err := d.Create(); err == nil || mode() != 0o770 {
+		t.Errorf("with another user's file: %v, and the mode %o", err, mode())
+	}
+}
+
 func TestReadTellsWhatIsWrong(t *testing.T) {
 	d := created(t)
 	must(t, os.WriteFile(filepath.Join(string(d), ".notes.tmp"), []byte("left by a killed writer"), 0o600))

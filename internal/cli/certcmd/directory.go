@@ -16,11 +16,11 @@ import (
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
 
-	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
 	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/pki"
+	"laneway/internal/safefile"
 )
 
 // The files in which a network that has no authority keeps whom it trusts.

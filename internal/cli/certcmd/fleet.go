@@ -4,8 +4,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"laneway/internal/cli/safefile"
 	"laneway/internal/fleet/admin"
+	"laneway/internal/safefile"
 )
 
 // FleetFile is in the directory of a network that has an authority.

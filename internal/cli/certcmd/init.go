@@ -16,12 +16,12 @@ import (
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
 
-	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
 	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/logging"
 	"laneway/internal/pki"
+	"laneway/internal/safefile"
 )
 
 type initOptions struct {

@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"strings"
 
-	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
+	"laneway/internal/safefile"
 )
 
 // lighthouse is one value of --lighthouse.

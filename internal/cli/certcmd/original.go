@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"laneway/internal/cli/safefile"
+	"laneway/internal/safefile"
 )
 
 // stampFile tells a network's directory from a copy of it, which may be older. It has a line for the directory and one

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"laneway/internal/cli/safefile"
+	"laneway/internal/safefile"
 )
 
 // outputs gathers a command's files, so that it writes all of them or none.

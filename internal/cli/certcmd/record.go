@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
 	"laneway/internal/pki"
+	"laneway/internal/safefile"
 )
 
 // A certificate stays valid when its file is replaced or removed, so revoking a host takes the fingerprints of all

@@ -15,12 +15,12 @@ import (
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
 
-	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
 	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/store"
 	"laneway/internal/logging"
 	"laneway/internal/pki"
+	"laneway/internal/safefile"
 )
 
 // revokedFile may note each fingerprint that has been revoked, since an expired one's entry may be pruned from the blocklist.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
-	"laneway/internal/cli/safefile"
 	"laneway/internal/pki"
+	"laneway/internal/safefile"
 )
 
 func fingerprintIn(t *testing.T, path string) string {

@@ -11,11 +11,11 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
-	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
+	"laneway/internal/safefile"
 )
 
 // listedCAsFile has, by fingerprint, each CA of others that this directory has ever listed, with the time at which it was taken out, or

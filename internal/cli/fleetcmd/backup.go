@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"laneway/internal/cli/safefile"
 	"laneway/internal/fleet/store"
+	"laneway/internal/safefile"
 )
 
 func backupCommand() *cobra.Command {

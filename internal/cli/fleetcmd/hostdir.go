@@ -19,10 +19,10 @@ import (
 
 	"laneway/internal/api"
 	"laneway/internal/cli/certcmd"
-	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/pki"
+	"laneway/internal/safefile"
 )
 
 const (

@@ -13,12 +13,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"laneway/internal/cli/certcmd"
-	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
 	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/keyring"
 	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
+	"laneway/internal/safefile"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
 
-	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
+	"laneway/internal/safefile"
 )
 
 const (

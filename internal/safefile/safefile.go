@@ -1,4 +1,4 @@
-// Package safefile writes the files of commands whole or not at all, for their owner alone, and lets commands take turns in a directory.
+// Package safefile writes files whole or not at all, for their owner alone, and lets writers take turns in a directory.
 package safefile
 
 import (
@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Lock waits until no other command works in a directory. Closing the result lets the next one in.
+// Lock waits until no other writer works in a directory. Closing the result lets the next one in.
 func Lock(path string) (*os.File, error) {
 	dir, err := os.Open(path)
 	if err != nil {
@@ -123,7 +123,25 @@ func Write(path string, data []byte) error {
 // PutInPlace writes data beside path, and has move give it that name, so that path is never half written.
 // The name is on disk as it returns, so that several files keep their order through a power cut.
 func PutInPlace(path string, data []byte, move func(temp string) error) error {
-	temp := filepath.Join(filepath.Dir(path), "."+rand.Text()+".tmp")
+	return put(path, filepath.Join(filepath.Dir(path), "."+rand.Text()+".tmp"), data, move)
+}
+
+// Overwrite is PutInPlace for a caller that holds the directory's Lock. Writers that are killed leave one temporary file at most.
+func Overwrite(path string, data []byte) error {
+	temp := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".tmp")
+	_ = os.Remove(temp) // if it stays, the next step says so
+	return put(path, temp, data, func(temp string) error { return os.Rename(temp, path) })
+}
+
+// Remove deletes a file, and puts that on disk.
+func Remove(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+func put(path, temp string, data []byte, move func(temp string) error) error {
 	f, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err == nil {
 		defer os.Remove(temp)
@@ -148,7 +166,11 @@ func syncDir(path string) error {
 	} else if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	defer dir.Close()
+	if err := dir.Sync(); !errors.Is(err, unix.EINVAL) && !errors.Is(err, errors.ErrUnsupported) { // some file systems cannot sync a directory
+		return err
+	}
+	return nil
 }
 
 // MkdirAll makes a directory and its parents, and puts their names on disk.

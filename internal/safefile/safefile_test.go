@@ -29,3 +29,10 @@ func TestAFilesNameIsSyncedAfterItsRename(t *testing.T) {
 		t.Errorf("%v\n%s", err, calls)
 	}
 }
+
+// fsync gives EINVAL there, as it does for the directories of some network and FUSE file systems.
+func TestADirectoryThatCannotBeSyncedIsNoError(t *testing.T) {
+	if err := syncDir("/proc"); err != nil {
+		t.Error(err)
+	}
+}
