@@ -2,6 +2,9 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,4 +49,31 @@ func TestRoutingResetsNoConnectionOfAPausedGatewayThatMasquerades(t *testing.T) 
 		time.Sleep(time.Second)
 		running.finish()
 	})
+}
+
+func TestRoutingLeavesAGatewayThatHasLostItsLAN(t *testing.T) {
+	t.Parallel()
+	g := newTwoGateways(t)
+	second := g.gateways[1].Host.Machine
+	// The second now is on the LAN itself, and not only next to it.
+	runIn(t, second, "ip address add %s dev cable noprefixroute", netip.PrefixFrom(g.behind.Addr.Next(), g.network().Bits()))
+	client := g.addClient(ours, nil)
+	awaitLoss := func(want bool) {
+		t.Helper()
+		eventually(t, patience, func() error {
+			if says := strings.Join(client.status().Host.NotInForce, ""); strings.Contains(says, "has lost its link") != want {
+				return fmt.Errorf("the client's status says %q", says)
+			}
+			return nil
+		})
+	}
+	runIn(t, second, "ip link set cable down")
+	awaitLoss(true)
+	g.share(client)
+	runIn(t, second, "ip link set cable up")
+	runIn(t, second, "ip route add %s via %s", g.network(), cableEnds[1])
+	awaitLoss(false)
+	if share := g.share(client); share < 0.5 {
+		t.Errorf("once it was back, the gateway of weight 3 in 4 got %.2f of the flows", share)
+	}
 }

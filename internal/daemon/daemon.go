@@ -7,6 +7,7 @@ import (
 	crand "crypto/rand"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +50,7 @@ type parts struct {
 	heir        *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
 	dns         *dns.Server
 	hostNames   hostNames
+	gateways    gateways
 	lateSenders lateSenders
 	tableBytes  int         // see fitMemory
 	names       chan string // to look up again
@@ -65,6 +67,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 
 	p := &parts{log: log, edge: edge, control: newControl(edge.controlAlarm), dns: dns.NewServer(log.Logger), names: make(chan string, maxWantedNames)}
 	p.hostNames.queries = make(chan plane.ServiceMessage, maxNameQueries)
+	p.gateways.notices = make(chan plane.ServiceMessage, maxLANNotices)
 	p.dns.SetHost(cfg, id)
 	var err error
 	if p.firewall, err = firewall.New(cfg.Firewall, id.Newest(), id.CAs()); err != nil {
@@ -151,6 +154,8 @@ func (p *parts) notify(e plane.Event) (queued bool) {
 		return offer(p.hostNames.queries, m)
 	case wire.ServiceNameReply:
 		p.hostNames.deliver(m)
+	case wire.ServiceLostLANs:
+		return !slices.ContainsFunc(m.Addrs, p.plane.SharesRoute) || offer(p.gateways.notices, m)
 	}
 	return true
 }

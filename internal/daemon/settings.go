@@ -264,6 +264,10 @@ func (s *settings) restartServices(ctx context.Context) []error {
 	if p.edge.device != nil {
 		watchers.Go(func() { p.keepDevice(ctx) })
 	}
+	watchers.Go(func() { s.followGateways(ctx) })
+	if served := c.id.Newest().UnsafeNetworks(); len(served) > 0 && p.edge.device != nil {
+		watchers.Go(func() { p.announceLANs(ctx, served) })
+	}
 	if c.cfg.Tun.UseSystemRouteTable && p.edge.device != nil {
 		watchers.Go(func() {
 			p.followSystemRoutes(ctx, c.cfg, func(routes []config.UnsafeRoute) {
@@ -281,5 +285,7 @@ func (s *settings) restartServices(ctx context.Context) []error {
 // publishRoutes runs on the control goroutine.
 func (s *settings) publishRoutes() {
 	c := s.current.Load()
-	s.parts.plane.SetRoutes(route.New(c.id.Networks(), c.cfg.Tun, s.parts.edge.systemRoutes))
+	table := route.New(c.id.Networks(), c.cfg.Tun, s.parts.edge.systemRoutes)
+	table.Avoid(&s.parts.gateways.losses)
+	s.parts.plane.SetRoutes(table)
 }

@@ -120,6 +120,9 @@ func (b *backend) describeHost(peers []api.Peer, pending []api.Pending, now mono
 	h.Punches = c.cfg.Punchy.Punch && c.cfg.Punchy.Respond
 	h.Lighthouses = describeLighthouses(&c.cfg.Lighthouse, peers, pending)
 	h.ReloadError, h.NeedRestart, h.NotInForce = c.refusal, c.needRestart, c.turnedDown
+	if losses := b.parts.gateways.lines.Load(); losses != nil {
+		h.NotInForce = slices.Concat(h.NotInForce, *losses)
+	}
 	if c.left != nil {
 		h.NotInForce = append(slices.Clip(h.NotInForce), c.left.warning())
 	}

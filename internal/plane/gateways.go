@@ -14,6 +14,9 @@ import (
 // Gateways that masquerade reset a TCP connection that moves between them. The firewall has an entry for
 // each gateway that a connection has used, and those say where it was made.
 
+// SharesRoute reports whether a peer is one of several gateways of some route.
+func (p *Plane) SharesRoute(peer netip.Addr) bool { return p.routes.Load().SharesRoute(peer) }
+
 // gatewayOf returns the gateway through which the packet's connection was made, whose tunnel may have ended since.
 // If none is known it returns own, through which a connection from before this host's start was most likely made.
 // established is false for one that has yet to be answered, and once a stand-in has taken over.

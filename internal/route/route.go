@@ -22,6 +22,7 @@ type Table struct {
 	routes        bart.Table[*gateways]
 	// standIns has, for each gateway, those with which it shares a route.
 	standIns map[netip.Addr][]netip.Addr
+	losses   map[netip.Addr]loss
 }
 
 // New builds the table of a host whose certificate lists the given networks.
@@ -70,6 +71,9 @@ func (t *Table) Lookup(f *packet.Flow) (via netip.Addr, others []netip.Addr, ok 
 		return netip.Addr{}, nil, false
 	}
 	via, others = g.pick(f)
+	if len(t.losses) > 0 {
+		via, others = t.avoidLosses(dst, via, others)
+	}
 	return via, others, true
 }
 

@@ -12,6 +12,8 @@ const (
 	// ServiceNameQuery is followed by a host's name, and a lighthouse sends a ServiceNameReply, which is a NameReply.
 	ServiceNameQuery
 	ServiceNameReply
+	// ServiceLostLANs is followed by the Networks that a gateway has lost its link to.
+	ServiceLostLANs
 )
 
 // MaxNameLen is the longest name that DNS has room for.
@@ -39,4 +41,32 @@ func ParseNameReply(b []byte) (r NameReply, err error) {
 	}
 	r.Name = string(b[16:])
 	return r, nil
+}
+
+// Networks is a list of (address 16, prefix length 1). An IPv4 one has its own length, beside a mapped address.
+type Networks []netip.Prefix
+
+const (
+	// MaxNetworks fit any path.
+	MaxNetworks = 24
+	networkLen  = 17
+)
+
+// Append adds the first MaxNetworks to b.
+func (n Networks) Append(b []byte) []byte {
+	for _, p := range n[:min(len(n), MaxNetworks)] {
+		addr := p.Addr().As16()
+		b = append(append(b, addr[:]...), byte(p.Bits()))
+	}
+	return b
+}
+
+// ParseNetworks reads what Append wrote, and passes over what is no network.
+func ParseNetworks(b []byte) (n Networks) {
+	for ; len(b) >= networkLen && len(n) < MaxNetworks; b = b[networkLen:] {
+		if p := netip.PrefixFrom(netip.AddrFrom16([16]byte(b)).Unmap(), int(b[networkLen-1])); p.IsValid() {
+			n = append(n, p.Masked())
+		}
+	}
+	return n
 }
