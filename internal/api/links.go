@@ -42,3 +42,6 @@ const (
 	PairBackup PairState = "backup"
 	PairSilent PairState = "no answer"
 )
+
+// Idle reports whether no peer uses l, or has tried to.
+func (l Uplink) Idle() bool { return l.Peers == 0 && l.SilentPeers == 0 }

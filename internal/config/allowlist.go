@@ -97,6 +97,9 @@ type LocalAllowList struct {
 	allowMatch bool     // the verdict for a name that matches; other names get the opposite
 }
 
+// NamesInterfaces reports whether AllowInterface can refuse any.
+func (l LocalAllowList) NamesInterfaces() bool { return len(l.interfaces) > 0 }
+
 // AllowInterface reports whether the addresses of the named interface are considered at all.
 func (l LocalAllowList) AllowInterface(name string) bool {
 	matches := slices.ContainsFunc(l.interfaces, func(p string) bool { return regexp.MustCompile(p).MatchString(name) })

@@ -15,10 +15,14 @@ import (
 	"laneway/internal/units"
 )
 
+// maxLinkFindings is where links that no peer uses are no longer named. A host may have hundreds.
+const maxLinkFindings = 8
+
 // links has a finding for each link, if there is more than one. Those in trouble share one, as a problem's name is its key.
 func links(h api.Host) (found []api.Finding) {
 	const c check = "link"
 	var faults []string
+	idle := 0
 	for _, l := range h.Links {
 		switch {
 		case len(h.Links) == 1:
@@ -26,11 +30,19 @@ func links(h api.Host) (found []api.Finding) {
 			faults = append(faults, fmt.Sprintf("%s is not in use: %s.", l.Name, l.Why))
 		case l.SilentPeers > 0 && l.Peers == 0:
 			faults = append(faults, fmt.Sprintf("Nothing sent from %s is answered, though other links reach the same %s.", l.Name, units.Count(l.SilentPeers, "peer")))
+		case l.Idle() && len(found) >= maxLinkFindings:
+			idle++
 		case l.Role == api.LinkUsed:
 			found = append(found, c.ok("%s is in use for %s.", l.Name, units.Count(l.Peers, "peer")))
 		default:
 			found = append(found, c.ok("%s has the role %q: %s.", l.Name, l.Role, l.Why))
 		}
+	}
+	if idle > 0 {
+		found = append(found, c.ok("No peer uses %s.", units.Count(idle, "other link")))
+	}
+	if more := len(faults) - maxNamed; more > 0 {
+		faults = append(faults[:maxNamed], fmt.Sprintf("There is trouble on %s too.", units.Count(more, "other link")))
 	}
 	if faults != nil {
 		const fix = "check its cable, its gateway and the firewalls on its way, or add it to lanes.links.never"

@@ -178,22 +178,26 @@ func (r *resolving) ask(ctx context.Context, l *lookup) ([]netip.Addr, error) {
 // LocalAddrs lists the interface addresses that allow admits, leaving out loopback
 // and link-local ones.
 func LocalAddrs(allow config.LocalAllowList) ([]netip.Addr, error) {
-	// A host may have hundreds of veths, so only interfaces with such addresses are asked for.
+	// A host may have hundreds of veths, and thousands of addresses on one interface. So a name is asked for only if it matters, and once.
 	addrs, err := nldump.Addrs(nil)
 	if err != nil {
 		return nil, err
 	}
 	var local []netip.Addr
+	refused := map[int]bool{}
 	for _, a := range addrs {
 		addr, _ := netip.AddrFromSlice(a.IP)
 		if addr = addr.Unmap(); !addr.IsGlobalUnicast() || !allow.Allow(addr) {
 			continue
 		}
-		link, err := netlink.LinkByIndex(a.LinkIndex)
-		if err != nil {
-			return nil, fmt.Errorf("the interface of %s: %w", addr, err)
+		if _, known := refused[a.LinkIndex]; !known && allow.NamesInterfaces() {
+			link, err := netlink.LinkByIndex(a.LinkIndex)
+			if err != nil {
+				return nil, fmt.Errorf("the interface of %s: %w", addr, err)
+			}
+			refused[a.LinkIndex] = !allow.AllowInterface(link.Attrs().Name)
 		}
-		if allow.AllowInterface(link.Attrs().Name) {
+		if !refused[a.LinkIndex] {
 			local = append(local, addr)
 		}
 	}

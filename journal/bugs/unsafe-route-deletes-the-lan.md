@@ -21,3 +21,7 @@
 
 **Thousands of routes.** Every change of any route had the daemon add each of its own again and look it up: 17 to 27% of a core for 5,000 routes and two changes a second.
 An event now prompts a look only if it is for the device, a wanted prefix or part of the overlay, and a look is one listing. A report names five routes, and counts the rest.
+
+**Thousands of addresses,** as kube-proxy's IPVS mode makes. With 4,000 on one link an idle daemon took 4 to 7% of a core, since it asked for the link's name once for each, every 5 s. It now asks once for each link, and only if `lighthouse.local_allow_list` names interfaces, and takes 1%.
+`status` printed 207 kB there, and 311 lines with 300 links. It now names three addresses of a link, and eight links that no peer uses. A table of 100,000 routes of the host's own cost under 1% before and after.
+**Left:** each change of a route still has all links and addresses listed, up to once a second. With 300 addressed links and two changes a second, that was 9% of a core.
