@@ -9,9 +9,13 @@ type Fleet struct {
 	// LighthousesOnly says that the host admits no other new peer, and WaitsFor lists those that it has yet to compare policies with.
 	LighthousesOnly bool         `json:"lighthouses_only,omitempty"`
 	WaitsFor        []netip.Addr `json:"waits_for,omitempty"`
+	// WaitsForAny is how many of those would do. It is absent if the host needs them all.
+	WaitsForAny int `json:"waits_for_any,omitempty"`
 	// AuthorityError says why the last request to the authority failed, and ShutOut that the authority refuses this host.
 	AuthorityError string `json:"authority_error,omitempty"`
 	ShutOut        bool   `json:"shut_out,omitempty"`
+	// AuthorityWaits says that the authority answers, but cannot vouch for its database or use it.
+	AuthorityWaits bool `json:"authority_waits,omitempty"`
 	// UpdateError says why a newer policy or certificate is not in force, and StateError why those in force are not on disk.
 	UpdateError string `json:"update_error,omitempty"`
 	StateError  string `json:"state_error,omitempty"`

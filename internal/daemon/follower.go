@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"reflect"
 	"sync"
@@ -66,6 +67,10 @@ func basisOf(c *inForce) agentBasis {
 func (m *membership) describeOwn() *policy.Own { return m.state.Policy.OwnOf(m.file, m.material.CAs) }
 
 func newFollower(b *backend) *follower {
+	b.parts.firewall.Confine(func(peer []netip.Addr) bool {
+		m := b.settings.current.Load().member
+		return m == nil || m.gate.Carries(peer)
+	})
 	return &follower{settings: b.settings, version: b.version, snapshot: b.snapshot}
 }
 
@@ -203,8 +208,8 @@ func describeFleet(m *membership, a *agent.Agent) *api.Fleet {
 	}
 	return &api.Fleet{
 		Serial: m.state.Policy.Serial, Freshness: [...]api.Freshness{gossip.Starting: api.Starting, gossip.Waiting: api.Unconfirmed, gossip.Unconfirmed: api.Unconfirmed, gossip.Confirmed: api.Confirmed}[s.Freshness],
-		LighthousesOnly: s.Holds, WaitsFor: s.Awaited,
-		AuthorityError: text(s.Authority), ShutOut: protocol.IsForbidden(s.Authority),
+		LighthousesOnly: s.Holds, WaitsFor: s.Awaited, WaitsForAny: s.Lacks,
+		AuthorityError: text(s.Authority), ShutOut: protocol.IsForbidden(s.Authority), AuthorityWaits: protocol.HasStatus(s.Authority, http.StatusServiceUnavailable),
 		UpdateError: text(s.Refused), StateError: text(s.Unstored), LedgerError: text(s.Ledger),
 	}
 }

@@ -56,7 +56,7 @@ func inheritMemory(ctx context.Context, setup *handover.Setup) (memory, error) {
 	if err != nil {
 		return memory{}, fmt.Errorf("the fleet's state that was handed over: %w", err)
 	}
-	return memory{blocklists: setup.Blocklists, fleet: state, gate: agent.NewGate(gossip.Freshness(setup.Fleet.Freshness))}, nil
+	return memory{blocklists: setup.Blocklists, fleet: state, gate: agent.InheritGate(gossip.Freshness(setup.Fleet.Freshness), state)}, nil
 }
 
 // gateFor returns the gate of a host that now has state.

@@ -31,6 +31,8 @@ func fleetAuthority(f *api.Fleet) api.Finding {
 	switch {
 	case f.ShutOut:
 		return c.is(api.Failure, "to come back with a new key and address, rename config.yml to config.yml.old, run 'laneway join' with a token made with --name, and restart the daemon", "The fleet refuses this host: %s.", f.AuthorityError)
+	case f.AuthorityError != "" && f.AuthorityWaits:
+		return c.is(api.Warning, "run 'laneway fleet status' at the authority", "The authority runs, but renewals wait: %s.", f.AuthorityError)
 	case f.AuthorityError != "":
 		return c.is(api.Warning, "check that 'laneway fleet serve' runs, and that this host can reach its TCP port",
 			"Renewals wait, and policy comes only from peers: %s.", f.AuthorityError)
@@ -44,15 +46,25 @@ func fleetPolicy(f *api.Fleet) api.Finding {
 	case f.UpdateError != "":
 		return c.is(api.Failure, "check this host's clock and version, and install a certificate with other addresses by hand, as pki.cert", "This host refuses what the fleet has sent, and has policy %d: %s.", f.Serial, oneLine(f.UpdateError))
 	case f.Freshness == api.Unconfirmed && f.LighthousesOnly:
-		until := "it gets the newest from the authority, or from a lighthouse that has joined"
-		if len(f.WaitsFor) > 0 {
-			until = fmt.Sprintf("it hears from the authority, from a confirmed lighthouse, or from each of the lighthouses %v", f.WaitsFor)
-		}
-		return c.is(api.Failure, "start the authority or the lighthouses, and see the status of any that runs; if they are gone, set fleet.admit_unconfirmed on a lighthouse or here, and reload",
-			"Policy %d may lack a revocation, so this host admits only lighthouses until %s.", f.Serial, until)
+		return shutGate(c, f)
 	case f.Freshness == api.Unconfirmed:
 		return c.is(api.Warning, "let this host reach the authority or a lighthouse that has joined",
 			"Nobody has confirmed that policy %d is the newest, so this host may admit one that has been revoked.", f.Serial)
 	}
 	return c.ok("The fleet's policy %d is in force.", f.Serial)
+}
+
+func shutGate(c check, f *api.Fleet) api.Finding {
+	until, fix := "it gets the newest from the authority, or from a lighthouse that has joined", "start or reconnect the authority"
+	switch {
+	case f.WaitsForAny > 0 && f.WaitsForAny < len(f.WaitsFor):
+		until = fmt.Sprintf("it hears from the authority, from a confirmed lighthouse, or for a majority, from %d of the lighthouses %v", f.WaitsForAny, f.WaitsFor)
+	case len(f.WaitsFor) > 0:
+		until = fmt.Sprintf("it hears from the authority, from a confirmed lighthouse, or from each of the lighthouses %v", f.WaitsFor)
+	}
+	if f.AuthorityWaits {
+		fix = "run 'laneway fleet status' at the authority, which waits too"
+	}
+	return c.is(api.Failure, fix+", or bring back those lighthouses, and see the status of any that runs; if they are gone, set fleet.admit_unconfirmed on a lighthouse or here, and reload",
+		"Policy %d may lack a revocation, so this host admits only lighthouses until %s.", f.Serial, until)
 }

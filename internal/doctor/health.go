@@ -155,6 +155,9 @@ func lighthouses(s *api.Status) api.Finding {
 	if attempt.Forbidden != "" {
 		fix = fixForbidden(attempt.Remotes[0])
 	}
+	if f := s.Host.Fleet; f != nil && f.LighthousesOnly {
+		cause += " A lighthouse that runs may refuse this host until its own policy is confirmed."
+	}
 	who := some(missing, netip.Addr.String)
 	if len(missing) == len(all) {
 		return c.is(api.Failure, fix, "No lighthouse answers (%s). Existing tunnels go on, but new peers cannot be found.%s", who, cause)

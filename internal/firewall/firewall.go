@@ -7,6 +7,7 @@
 package firewall
 
 import (
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,6 +59,7 @@ type Firewall struct {
 	sockets   Sockets
 	served    *Served
 	questions *rate.Limiter
+	carries   func(peer []netip.Addr) bool // or nil
 }
 
 // New returns the firewall of the host that holds the certificate own, and trusts cas.
@@ -88,6 +90,9 @@ func (f *Firewall) Reload(cfg config.Firewall, own cert.Certificate, cas []cert.
 	return nil
 }
 
+// Confine has carries asked about a peer before the rules are, for each packet of a flow that is not known. It must come before the first Check.
+func (f *Firewall) Confine(carries func(peer []netip.Addr) bool) { f.carries = carries }
+
 // Check judges a packet that comes from peer or goes to it, and tracks its flow
 // if it passes. It allocates only when a table grows, or to ask who opened a connection.
 func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.Time) Verdict {
@@ -111,6 +116,9 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 	}
 	if !p.local.Contains(c.local) {
 		return f.refusals.note(BadLocalAddr, dir, info, peer, now)
+	}
+	if f.carries != nil && !f.carries(peer.addrs) {
+		return f.refusals.note(NoRule, dir, info, peer, now)
 	}
 
 	// The shared entry is in another shard, so it is used outside this one's lock. Only a flow that has no grant of its own needs it.

@@ -43,8 +43,9 @@ func serveCommand() *cobra.Command {
 The first run reads the directory's hosts and blocklist into a database: fleet.db, or a PostgreSQL
 that several authorities share, each with a copy of the directory. The directory remembers --database.
 
-The database may have been restored from a backup, so each run grants nothing until every lighthouse
-has handed back whatever it lacks. 'laneway fleet status' names those that it waits for.`,
+The database may have been restored from a backup, so each run grants nothing until every lighthouse,
+or a majority of three or more, has handed back whatever it lacks.
+'laneway fleet status' names those that it waits for.`,
 		Example: `  laneway fleet serve --listen 192.0.2.1:4280
   laneway fleet serve --advertise fleet.example.org --database postgres://laneway@db/fleet`,
 		Args: cobra.NoArgs,

@@ -63,7 +63,10 @@ func CheckConfirmed(tx *store.Tx, head int64, s store.Successor) error {
 		return CheckCaughtUp(tx)
 	}
 	keepers, err := tx.KeepersFor(s)
-	if err != nil || keepers.Confirmed() >= head {
+	if err != nil {
+		return err
+	}
+	if confirmed, err := tx.Confirmed(keepers); err != nil || confirmed >= head {
 		return err
 	}
 	return errNoCopy("a restore would lose the change until a lighthouse has stored it", keepers.Lacking(head))

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -74,18 +75,35 @@ func putRules(tx *store.Tx, rules *policy.Rules, force bool) error {
 	if err != nil {
 		return err
 	}
-	if err := tx.PutRules(rules); err != nil || force || len(before) == 0 {
+	if err := cmp.Or(tx.PutRules(rules), tx.Reenlist(before)); err != nil || force || len(before) == 0 {
 		return err
 	}
 	after, err := tx.Keepers()
-	if err == nil && len(after) == 0 {
+	if err != nil || after.Include(before) {
+		return err
+	}
+	return checkEnoughStay(tx, before, after)
+}
+
+func checkEnoughStay(tx *store.Tx, before, after store.Keepers) error {
+	was, wasErr := tx.Confirmed(before)
+	is, isErr := tx.Confirmed(after)
+	enough, err := tx.CanConfirm(after)
+	switch err := cmp.Or(wasErr, isErr, err); {
+	case err != nil:
+		return err
+	case len(after) == 0:
 		return errors.New("lighthouses: none of those that stay has a copy of the fleet's records: run 'laneway join' on one and start it first, or pass --force")
+	case after[0].Host != before[0].Host && after[0].Since > was:
+		return fmt.Errorf("lighthouses: a restored database would know none of those that stay: let %s reach the authority first, or pass --force",
+			strings.Join(before.Lacking(after[0].Since), " or "))
+	case !enough:
+		return errors.New("lighthouses: half of those that vote must stay, and be online: take them out one at a time, the dead ones first, or pass --force")
+	case is < was:
+		return fmt.Errorf("lighthouses: those that stay lack some of the fleet's records: let %s reach the authority first, or pass --force",
+			strings.Join(after.Lacking(was), " and "))
 	}
-	if err == nil && after.Confirmed() < before.Confirmed() {
-		err = fmt.Errorf("lighthouses: those that stay lack some of the fleet's records: let %s reach the authority first, or pass --force",
-			strings.Join(after.Lacking(before.Confirmed()), " and "))
-	}
-	return err
+	return nil
 }
 
 // checkReplacementIsHeard refuses to put one lighthouse in another's place while those that stay are off.

@@ -58,6 +58,7 @@ type Status struct {
 	Freshness gossip.Freshness
 	Holds     bool         // the gate is closed
 	Awaited   []netip.Addr // the lighthouses that it waits for
+	Lacks     int          // how many of those would do, or 0 for all
 	Authority error        // of the last request
 	Refused   error        // why the last policy or certificate is not in force
 	Unstored  error        // why the state in force is not on disk
@@ -74,6 +75,8 @@ type Agent struct {
 	synced chan struct{}
 	// shutOut says that the authority refused this host when it last judged it.
 	shutOut atomic.Bool
+	// notACopy says that the state directory has been looked at, and shows no sign of having been restored.
+	notACopy atomic.Bool
 
 	// stray is the last policy from a peer that has not come into force, as one from another copy of the authority's database does not.
 	stray atomic.Pointer[policy.Signed]

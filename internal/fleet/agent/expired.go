@@ -87,6 +87,7 @@ func (r *renewal) run(ctx context.Context) error {
 func (r *renewal) sync(ctx context.Context, wait bool) error {
 	report := r.state.report(r.version)
 	report.Time, report.Wait = time.Now().UTC(), wait
+	r.witness.prepare(ctx, r.state)
 	update, err := r.witness.sync(ctx, r.client, r.state, report)
 	if err != nil || !update.HasNews() {
 		return cmp.Or(err, errNotRenewed)

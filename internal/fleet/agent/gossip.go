@@ -24,7 +24,7 @@ func (s *State) role(cfg *config.Config, id *pki.Identity) gossip.Role {
 	}
 	all := slices.DeleteFunc(slices.Concat(named, cfg.Lighthouse.Hosts), id.IsOwn)
 	slices.SortFunc(all, netip.Addr.Compare)
-	role := gossip.Role{Lighthouses: slices.Compact(all), IsLighthouse: slices.ContainsFunc(named, id.IsOwn), Blank: s.blank, AdmitUnconfirmed: cfg.Fleet.AdmitUnconfirmed}
+	role := gossip.Role{Own: id.Addrs(), Lighthouses: slices.Compact(all), IsLighthouse: slices.ContainsFunc(named, id.IsOwn), Blank: s.blank, AdmitUnconfirmed: cfg.Fleet.AdmitUnconfirmed}
 	if role.Required = role.Lighthouses; len(named) > 0 {
 		role.Required = slices.DeleteFunc(named, func(a netip.Addr) bool { return id.IsOwn(a) || slices.Contains(s.Policy.RevokedLighthouses, a) })
 	}
@@ -93,6 +93,7 @@ func (a *Agent) updateNode(node *gossip.Node) {
 	state, cfg, id := a.Daemon.InForce()
 	role := state.role(cfg, id)
 	role.ShutOut = a.shutOut.Load()
+	role.Blank = role.Blank || len(state.Policy.Quorum) > 0 && !a.notACopy.Load() // or it would vote with what it had long ago
 	node.SetRole(role)
 	if state.Policy.Serial > node.Serial() {
 		node.Adopt(state.Policy, time.Now())
@@ -106,7 +107,7 @@ func (a *Agent) updateNode(node *gossip.Node) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	was := a.status.Freshness
-	a.status.Freshness, a.status.Holds, a.status.Awaited = node.Freshness(), node.Holds(), node.Awaited()
+	a.status.Freshness, a.status.Holds, a.status.Awaited, a.status.Lacks = node.Freshness(), node.Holds(), node.Awaited(), node.Lacks()
 	switch node.Freshness() {
 	case was, gossip.Starting:
 	case gossip.Waiting, gossip.Unconfirmed:

@@ -126,6 +126,7 @@ func (a *Agent) noteAnswer(err error) {
 func (s *session) request(ctx context.Context, wait bool) (*policy.Signed, *protocol.Update, error) {
 	written := s.awaitWrite(ctx)
 	state, cfg, id := s.Daemon.InForce()
+	s.notACopy.Store(!s.witness.prepare(ctx, state))
 	r := state.report(s.Version)
 	r.Time = s.Now().UTC()
 	if written != nil && written.state == state { // or else the next report follows soon

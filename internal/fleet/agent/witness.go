@@ -35,13 +35,18 @@ func (a *Agent) newWitness() witness {
 	return witness{dir: a.Dir, trouble: func(err error) { a.note(&a.status.Ledger, err, ledgerTrouble) }}
 }
 
-// sync makes one Sync for any host, and hands back whatever the authority asks for.
-func (w *witness) sync(ctx context.Context, client *protocol.Client, state *State, r protocol.Sync) (*protocol.Update, error) {
+// prepare opens the ledger of a lighthouse, and reports whether that is a copy.
+func (w *witness) prepare(ctx context.Context, state *State) (copied bool) {
 	if w.ledger == nil && time.Since(w.failed) >= ledgerRetry && state.isLighthouse() {
 		if err := w.open(ctx); err != nil {
 			w.fail(err)
 		}
 	}
+	return w.ledger != nil && w.ledger.Copied()
+}
+
+// sync makes one Sync for any host, and hands back whatever the authority asks for. It follows prepare.
+func (w *witness) sync(ctx context.Context, client *protocol.Client, state *State, r protocol.Sync) (*protocol.Update, error) {
 	if w.ledger != nil {
 		r.Ledger, r.LedgerEmpty, r.LedgerCopied = new(w.ledger.Seq()), w.ledger.Empty(), w.ledger.Copied()
 	}
@@ -99,7 +104,7 @@ func (w *witness) add(ctx context.Context, u *protocol.Update) {
 	}
 	if len(u.Records) > 0 {
 		now := time.Now().Unix()
-		if err := w.ledger.Add(ctx, u.Records, min(now, *cmp.Or(u.Forgotten, &now))); err != nil {
+		if err := w.ledger.Add(ctx, u.Records, min(now, *cmp.Or(u.Forgotten, &now)), u.MoreRecords); err != nil {
 			w.fail(err)
 			return
 		}

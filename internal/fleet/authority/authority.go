@@ -56,6 +56,8 @@ type authority struct {
 	stepping turn            // guards the fields below
 	row      store.Authority // as it was last written
 	nudges   int64           // the database's count of them by then
+	// roundSeen is when this run first knew of the latest round.
+	roundSeen time.Time
 	// publishFrom is when a policy may be signed in a round that is not over.
 	publishFrom time.Time
 	// rollCallEnds is when the running hosts will have found this run.

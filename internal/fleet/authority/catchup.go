@@ -14,6 +14,8 @@ import (
 const (
 	// secondOpinion is how long the other lighthouses have before a policy is signed without them.
 	secondOpinion = 2 * time.Second
+	// stragglerTime is how long a majority waits for the other lighthouses. It lets all that run call, and they may know more.
+	stragglerTime = time.Second
 	// catchUpWait is how long a request waits for the authority to catch up.
 	catchUpWait = secondOpinion + time.Second
 )
@@ -29,7 +31,7 @@ const (
 	suspecting
 	// vouched ones have the word of each ledger that can confirm a change that it has lost nothing.
 	vouched
-	// granting ones have every ledger's.
+	// granting ones have every ledger's, or a majority's.
 	granting
 )
 
@@ -60,12 +62,15 @@ func (a *authority) catchUp(tx *store.Tx) (standing, error) {
 	if err := admin.RevokeAgain(tx); err != nil {
 		return standing{}, err
 	}
+	if last, _ := a.standing.load(); last.round != round.ID {
+		a.roundSeen = time.Now()
+	}
 	if !round.Over {
 		answers, err := tx.Answers(round)
 		if err != nil {
 			return standing{}, err
 		}
-		if !answers.Complete() && !a.waiver.grants() || a.callsRoll(answers) {
+		if !answers.Complete() && !a.waiver.grants() || a.callsRoll(answers) || a.awaitsStragglers(answers) {
 			return a.meanwhile(tx, round, answers)
 		}
 		if !answers.Complete() {
@@ -85,6 +90,10 @@ func (a *authority) catchUp(tx *store.Tx) (standing, error) {
 // must if only its own machine vouches for the database, since a snapshot takes all of that back together.
 func (a *authority) callsRoll(answers store.Answers) bool {
 	return !answers.Independent && time.Now().Before(a.rollCallEnds)
+}
+
+func (a *authority) awaitsStragglers(answers store.Answers) bool {
+	return answers.Majority && !answers.FromAll() && time.Since(a.roundSeen) < stragglerTime
 }
 
 // currentRound begins one as the authority starts, as another server takes over, and if the database has gone back.

@@ -129,6 +129,11 @@ func (a *authority) decide(tx *store.Tx, b *beat) error {
 	if err := tx.JudgeGroups(a.row.Published); err != nil {
 		return err
 	}
+	if b.standing.stage == granting {
+		if err := tx.FollowKeepers(a.row.Progress); err != nil {
+			return err
+		}
+	}
 	last, _ := a.standing.load()
 	if b.standing.edition, err = a.publish(tx, last.edition, store.Addresses(append(others, &b.row))); err != nil {
 		return err
@@ -150,7 +155,10 @@ func (a *authority) takeStock(tx *store.Tx, b *beat) error {
 			return err
 		}
 	}
-	b.head, b.confirmed = tx.Head(), keepers.Confirmed()
+	if b.confirmed, err = tx.Confirmed(keepers); err != nil {
+		return err
+	}
+	b.head = tx.Head()
 	b.nudges, err = tx.Nudges()
 	return err
 }

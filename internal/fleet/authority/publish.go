@@ -90,6 +90,9 @@ func compose(tx *store.Tx, trust *store.Trust, authorities []config.HostPort, no
 	if p.RevokedLighthouses, err = tx.RevokedLighthouses(rules); err != nil {
 		return p, err
 	}
+	if p.Quorum, err = tx.Quorum(); err != nil {
+		return p, err
+	}
 	if p.Expelled, p.Successors, err = tx.Expulsions(trust); err != nil {
 		return p, err
 	}

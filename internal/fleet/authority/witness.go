@@ -178,6 +178,8 @@ func (a *authority) addPage(tx *store.Tx, u *protocol.Update, r *syncRequest) er
 		a.witnesses.sent(r.from.id(), lastPage{seq, tx.Head()})
 		a.witnesses.hear(r.from, *r.Ledger) // the page may be empty
 		*u.Forgotten, err = tx.Forgotten()  // only now has the ledger the row that says so
+	} else {
+		u.MoreRecords = seq < tx.Head()
 	}
 	return err
 }

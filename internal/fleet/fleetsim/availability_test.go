@@ -54,6 +54,22 @@ func (w *world) mustConnect(hosts []*host) bool {
 	})
 }
 
+// mustStayShut checks that none of some hosts comes to carry a new peer's packets.
+func (w *world) mustStayShut(hosts ...*host) {
+	time.Sleep(recoveryTime)
+	for _, h := range hosts {
+		if h.daemon.open() {
+			w.fail("%s is open", h.name)
+		}
+	}
+}
+
+func (w *world) mustRefuse(err error, text string) {
+	if !strings.Contains(fmt.Sprint(err), text) {
+		w.fail("got %v, want %q", err, text)
+	}
+}
+
 // mustSpread checks that each running host comes to have every confirmed ban.
 func (w *world) mustSpread() bool {
 	return w.eventually("spreading the bans", recoveryTime, func() (err error) {

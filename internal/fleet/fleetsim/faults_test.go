@@ -1,6 +1,7 @@
 package fleetsim
 
 import (
+	"cmp"
 	"slices"
 )
 
@@ -46,6 +47,13 @@ func (w *world) powerCut() {
 func stop(hosts ...*host) {
 	for _, h := range hosts {
 		h.stop(true)
+	}
+}
+
+func reboot(hosts ...*host) {
+	stop(hosts...)
+	for _, h := range hosts {
+		h.start()
 	}
 }
 
@@ -111,4 +119,10 @@ func (h *host) lose(how loss, p past) {
 }
 
 // mayDie returns how many lighthouses the manual lets be dead for good.
-func (shape) mayDie() int { return 0 }
+func (s shape) mayDie() int {
+	voters := cmp.Or(s.fewest, s.lighthouses)
+	if s.beside {
+		voters--
+	}
+	return max(0, voters-1) / 2
+}

@@ -113,8 +113,12 @@ func (h *history) audit() func(*store.Tx) string {
 	}
 }
 
-// mayLack reports whether the manual lets a daemon be without a ban: it has run since before that, or has the word of one that has.
+// mayLack reports whether the manual lets a daemon be without a ban: it has run since before that, or has the word of a lighthouse that has.
+// A lighthouse may also take that of two hosts, but does not pass it on.
 func (d *daemon) mayLack(b *ban) bool {
+	if len(d.misledBy[b]) >= 2 && d.gate.Freshness() == gossip.Unconfirmed {
+		return !d.knows[b]
+	}
 	return !d.knows[b] && (b.confirmed.IsZero() || d.started.Before(b.confirmed) || d.excused[b] || d.forgetful)
 }
 
@@ -123,12 +127,16 @@ func (d *daemon) hears(from *daemon) {
 	if d.gate.Freshness() == gossip.Confirmed || from.gate.Freshness() != gossip.Confirmed && !from.forgetful {
 		return
 	}
-	if !d.current.Load().state.Policy.Rules.IsLighthouse(from.addr()) {
-		return
-	}
+	rules := &d.current.Load().state.Policy.Rules
 	d.history.with(func() {
 		for _, b := range d.history.bans {
-			d.excused[b] = d.excused[b] || from.mayLack(b) && !from.refuses(b.cert)
+			switch {
+			case !from.mayLack(b) || from.refuses(b.cert):
+			case rules.IsLighthouse(from.addr()):
+				d.excused[b] = true
+			case rules.IsLighthouse(d.addr()) && !slices.Contains(d.misledBy[b], from):
+				d.misledBy[b] = append(d.misledBy[b], from)
+			}
 		}
 	})
 }

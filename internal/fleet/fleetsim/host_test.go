@@ -54,6 +54,7 @@ type daemon struct {
 	tunnels map[netip.Addr]*tunnel
 	// excused has the bans that it may lack, as it took the word of one that ran on without them. knows has those that it has had.
 	excused, knows map[*ban]bool
+	misledBy       map[*ban][]*daemon // the hosts that have told a lighthouse that they are confirmed, and lack a ban
 }
 
 type inForce struct {
@@ -70,7 +71,7 @@ func (h *host) start() {
 	h.note("%s starts", h.name)
 	d := &daemon{
 		host: h, process: h.machine.newProcess(h.t.Context()), started: time.Now(), gate: new(agent.Gate), changing: make(chan struct{}, 1),
-		tunnels: map[netip.Addr]*tunnel{}, excused: map[*ban]bool{}, knows: map[*ban]bool{},
+		tunnels: map[netip.Addr]*tunnel{}, excused: map[*ban]bool{}, knows: map[*ban]bool{}, misledBy: map[*ban][]*daemon{},
 	}
 	h.mu.Lock()
 	h.daemon = d

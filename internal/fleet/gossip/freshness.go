@@ -25,15 +25,16 @@ const (
 	Waiting
 	// Unconfirmed hosts admit peers, though they may lack the newest policy.
 	Unconfirmed
-	// Confirmed hosts have had the policy of the authority, of a confirmed lighthouse or of every lighthouse since they started.
+	// Confirmed hosts have had the policy of the authority, of a confirmed lighthouse or of enough lighthouses since they started.
 	Confirmed
 )
 
 // Role is what a host's configuration and policy say of its part.
 type Role struct {
+	Own []netip.Addr
 	// Lighthouses are the other hosts whose word on the newest policy counts.
 	Lighthouses []netip.Addr
-	// Required are those of them that must all answer, if none is confirmed.
+	// Required are those of them that must all answer, if none is confirmed and the policy has no quorum.
 	Required     []netip.Addr
 	IsLighthouse bool
 	// Blank says that the host began with an empty disk, so that its own policy proves nothing.
@@ -79,7 +80,7 @@ func (n *Node) Awaited() []netip.Addr {
 	if n.freshness > Waiting {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(n.role.Required), n.compared)
+	return n.uncompared()
 }
 
 // Pinged notes that a lighthouse has answered the ping that a Message asked for.
@@ -122,21 +123,22 @@ func (n *Node) noteAnswer(lighthouse netip.Addr, a announce, now time.Time) {
 
 func (n *Node) updateFreshness(now time.Time) {
 	told := func(c claim) bool {
-		return slices.ContainsFunc(n.role.Lighthouses, func(addr netip.Addr) bool {
+		return slices.ContainsFunc(n.believed(), func(addr netip.Addr) bool {
 			a, ok := n.answers[addr]
 			return ok && a.claim == c && n.compared(addr) && now.Sub(a.since) >= secondOpinion
 		})
 	}
-	comparedAll := !slices.ContainsFunc(n.role.Required, func(addr netip.Addr) bool { return !n.compared(addr) })
 	next := Waiting
 	switch {
 	case told(claimConfirmed):
 		next = Confirmed
 	case n.freshness == Starting && now.Before(n.startEnds): // the authority may be starting too
 		next = Starting
-	case comparedAll && (n.role.IsLighthouse && !n.role.Blank || slices.ContainsFunc(n.role.Required, n.remembers)):
+	case n.comparedEnough():
 		next = Confirmed
 	case n.role.AdmitUnconfirmed, told(claimWaived):
+		next = Unconfirmed
+	case n.witnesses.suffice(now) && n.heard <= n.current.Serial: // which is too little to vouch to others
 		next = Unconfirmed
 	}
 	n.freshness = max(n.freshness, next)

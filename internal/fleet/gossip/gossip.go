@@ -54,8 +54,12 @@ type Node struct {
 	freshness Freshness
 	startEnds time.Time
 	// These have an entry for each host that has been a lighthouse, at most.
-	answers map[netip.Addr]answer
-	pings   map[netip.Addr]pings
+	answers   map[netip.Addr]answer
+	pings     map[netip.Addr]pings
+	witnesses witnesses
+	// knownBefore is nil until a host that Listens has had a policy from a peer that is no lighthouse, and then has the lighthouses
+	// of before. One that has been added and revoked meanwhile could otherwise bring the policy that names it, and vouch for that.
+	knownBefore []netip.Addr
 
 	heard     uint64    // the highest serial seen with a good signature
 	heardHold time.Time // until when peers are refused for want of that policy
@@ -94,7 +98,7 @@ func (n *Node) seeks(h policy.Header) bool {
 
 // Adopt notes that a newer policy is in force, of which peers are to be told.
 func (n *Node) Adopt(p *policy.Signed, now time.Time) {
-	n.current, n.rivals = p, nil
+	n.current, n.rivals, n.witnesses = p, nil, witnesses{}
 	n.spread.restart(now)
 	n.settle(p.Serial)
 }
@@ -173,6 +177,8 @@ func (n *Node) compare(peer netip.Addr, a announce, now time.Time) (send []Messa
 	n.spread.known[peer] = progress{serial: h.Serial}
 	if lighthouse {
 		n.noteAnswer(peer, a, now)
+	} else if n.Listens() && a.Claim == claimConfirmed && h == n.current.Header {
+		n.witnesses.add(peer, now)
 	}
 	if a.Ask || h.Serial < n.current.Serial {
 		send = append(send, n.announce(peer, false))
@@ -227,6 +233,9 @@ func (n *Node) receive(peer netip.Addr, b block, data []byte, now time.Time) Out
 	case err != nil:
 		n.Refuse(f.header.Serial)
 		return Output{Unreadable: err}
+	}
+	if n.Listens() && n.knownBefore == nil && !slices.Contains(n.role.Lighthouses, peer) {
+		n.knownBefore = slices.Clone(n.role.Lighthouses)
 	}
 	return Output{Fetched: p}
 }

@@ -24,6 +24,9 @@ CREATE INDEX IF NOT EXISTS records_by_drop_at ON records (drop_at);
 CREATE TABLE IF NOT EXISTS position AS SELECT 0 AS seq;
 CREATE TABLE IF NOT EXISTS written_in AS SELECT '' AS file;`
 
+// unfinished stands for the identity of a file that was empty or a copy, until it has been filled.
+const unfinished = "unfinished"
+
 // Ledger is an SQLite file of sealed records.
 type Ledger struct {
 	db    *sql.DB
@@ -73,11 +76,15 @@ func (l *Ledger) Seq() int64 { return l.seq }
 // Empty reports whether no record has ever been added.
 func (l *Ledger) Empty() bool { return l.empty }
 
-// Copied reports whether the file is a copy to which nothing has been added. The original may have had more.
+// Copied reports whether the file is a copy that has not been filled again, or has only its first pages. The original may have had more.
 func (l *Ledger) Copied() bool { return l.writtenIn != "" && l.writtenIn != l.file }
 
-// Add stores records in the place of those with the same IDs, and drops those whose time was up by a Unix time.
-func (l *Ledger) Add(ctx context.Context, records []protocol.Record, forgotten int64) error {
+// Add stores records in the place of those with the same IDs, and drops those whose time was up by a Unix time. more says that other pages follow.
+func (l *Ledger) Add(ctx context.Context, records []protocol.Record, forgotten int64, more bool) error {
+	writtenIn := l.file
+	if more && (l.empty || l.Copied()) {
+		writtenIn = unfinished
+	}
 	tx, err := l.db.BeginTx(ctx, nil)
 	if err != nil {
 		return err
@@ -91,13 +98,13 @@ func (l *Ledger) Add(ctx context.Context, records []protocol.Record, forgotten i
 		seq = r.Seq
 	}
 	const finish = `DELETE FROM records WHERE drop_at > 0 AND drop_at <= $1; UPDATE position SET seq = $2; UPDATE written_in SET file = $3`
-	if _, err := tx.ExecContext(ctx, finish, forgotten, seq, l.file); err != nil {
+	if _, err := tx.ExecContext(ctx, finish, forgotten, seq, writtenIn); err != nil {
 		return err
 	}
 	if err := tx.Commit(); err != nil {
 		return err
 	}
-	l.seq, l.empty, l.writtenIn = seq, false, l.file
+	l.seq, l.empty, l.writtenIn = seq, false, writtenIn
 	return nil
 }
 

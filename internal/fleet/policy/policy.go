@@ -30,6 +30,7 @@ type Policy struct {
 	Successors []string `json:"successors,omitempty"`
 	// RevokedLighthouses are those in the rules for which no host waits.
 	RevokedLighthouses []netip.Addr `json:"revoked_lighthouses,omitempty"`
+	Quorum             Quorum       `json:"quorum,omitempty"`
 	Dropped            Drops        `json:"dropped,omitempty"`
 	// Added says when each CA of somebody else's came to be trusted, if that was after the fleet began.
 	Added  map[string]time.Time `json:"added,omitempty"`

@@ -85,6 +85,8 @@ type Update struct {
 	Policy      []byte   `json:"policy,omitempty"`
 	Certificate string   `json:"certificate,omitempty"`
 	Records     []Record `json:"records,omitempty"` // for a lighthouse's ledger, in the order of Seq
+	// MoreRecords says that these are not the last. A ledger that had lost some is not whole until it has those too.
+	MoreRecords bool `json:"more_records,omitempty"`
 	// Forgotten comes with Records. The ledger keeps each whose Until is later than this Unix time. 0.2.0 sends none.
 	Forgotten *int64 `json:"forgotten,omitempty"`
 	// Invalid has the fingerprints that the database blocks, perhaps ahead of the policy, and those on record that have expired.

@@ -87,6 +87,18 @@ func (tx *Tx) Enlist(h *Host, l *Ledger) (err error) {
 	return err
 }
 
+// Reenlist follows a change of the rules. A lighthouse that returns to them with its ledger begins anew, as an old database may not know of that.
+func (tx *Tx) Reenlist(before Keepers) error {
+	after, err := tx.Keepers()
+	for _, k := range after {
+		k.Since = tx.head
+		if err == nil && !before.Include(Keepers{k}) {
+			err = tx.PutLedger(k.Ledger)
+		}
+	}
+	return err
+}
+
 func (tx *Tx) lighthouseLedgers() (all Keepers, err error) {
 	lighthouses, err := tx.Lighthouses()
 	for _, h := range lighthouses {
@@ -102,11 +114,32 @@ func (tx *Tx) lighthouseLedgers() (all Keepers, err error) {
 // Keepers are the lighthouses that keep the ledger, in the order in which they began.
 type Keepers []Keeper
 
+func (all Keepers) where(is func(Keeper) bool) Keepers {
+	return slices.DeleteFunc(slices.Clone(all), func(k Keeper) bool { return !is(k) })
+}
+
+// Include reports whether some keepers are among them.
+func (all Keepers) Include(some Keepers) bool {
+	return !slices.ContainsFunc(some, func(k Keeper) bool {
+		return !slices.ContainsFunc(all, func(other Keeper) bool { return other.Host == k.Host })
+	})
+}
+
+// namesBut returns those of all but some.
+func (all Keepers) namesBut(some Keepers) (names []string) {
+	for _, k := range all {
+		if !slices.Contains(some, k) {
+			names = append(names, k.name())
+		}
+	}
+	return names
+}
+
 // Keepers returns them.
 func (tx *Tx) Keepers() (Keepers, error) {
 	all, err := tx.lighthouseLedgers()
 	slices.SortStableFunc(all, func(a, b Keeper) int { return cmp.Compare(a.Since, b.Since) })
-	return slices.DeleteFunc(all, func(k Keeper) bool { return !k.keeps() }), err
+	return all.where(Keeper.keeps), err
 }
 
 // Successor is the ID of the key that a change is for, AnySuccessor, or NoSuccessor. A lighthouse that
@@ -124,11 +157,11 @@ func (tx *Tx) KeepersFor(s Successor) (awaited Keepers, err error) {
 	}
 	for _, k := range all {
 		keys, keysErr := tx.HostsAt(k.host.Current.Addrs[0])
-		online, err := tx.online(k.Host)
+		report, err := tx.Report(k.Host)
 		if err := cmp.Or(keysErr, err); err != nil {
 			return nil, err
 		}
-		if online || !slices.ContainsFunc(keys, func(h *Host) bool {
+		if isOnline(report) || !slices.ContainsFunc(keys, func(h *Host) bool {
 			return h.ID != k.Host && !h.ShutOut() && (s == Successor(h.ID) || s == AnySuccessor && !h.Witness)
 		}) {
 			awaited = append(awaited, k)
@@ -142,11 +175,11 @@ func (all Keepers) counts(k Keeper) bool {
 	return !k.BesideDatabase || !slices.ContainsFunc(all, func(k Keeper) bool { return !k.BesideDatabase })
 }
 
-// Confirmed returns the Head up to which a restore would lose no change. With no keeper there is nothing to wait for.
+// storedByOne returns the Head up to which a round that hears every keeper gets each change back. With no keeper there is nothing to wait for.
 //
 // An old database waits only for the keepers that it knows of, and for those that their ledgers tell of.
 // So a later one counts once an earlier one has stored its beginning. A ledger that may be lost with the database tells only of the first.
-func (all Keepers) Confirmed() (head int64) {
+func (all Keepers) storedByOne() (head int64) {
 	if len(all) == 0 {
 		return math.MaxInt64
 	}
@@ -166,43 +199,50 @@ func (all Keepers) Confirmed() (head int64) {
 }
 
 // Lacking names those that have not stored the changes up to head.
-func (all Keepers) Lacking(head int64) (names []string) {
-	for _, k := range all {
-		if k.Stored < head {
-			names = append(names, k.name())
-		}
-	}
-	return names
+func (all Keepers) Lacking(head int64) []string {
+	return all.namesBut(all.where(func(k Keeper) bool { return k.Stored >= head }))
 }
 
-// AbsentKeepers names those whose copy would count, if none of them is connected to an authority.
-func (tx *Tx) AbsentKeepers(s Successor) (names []string, err error) {
+// AbsentKeepers names those whose copy would count, if too few of them are connected to an authority.
+func (tx *Tx) AbsentKeepers(s Successor) ([]string, error) {
 	all, err := tx.KeepersFor(s)
+	if err != nil {
+		return nil, err
+	}
+	return tx.namesUnlessEnough(all.where(all.counts), isOnline)
+}
+
+// KeepersWithout names those that have neither the policy with a serial nor a later one on their disks, unless enough have.
+func (tx *Tx) KeepersWithout(serial uint64, s Successor) ([]string, error) {
+	all, err := tx.KeepersFor(s)
+	if err != nil {
+		return nil, err
+	}
+	return tx.namesUnlessEnough(all, func(r *Report) bool { return r != nil && r.Stored && r.Serial >= serial })
+}
+
+// namesUnlessEnough names the keepers whose reports are not good, unless the others could confirm a change.
+func (tx *Tx) namesUnlessEnough(all Keepers, good func(*Report) bool) ([]string, error) {
+	some, reportsErr := tx.reporting(all, good)
+	q, err := tx.quorum()
+	if err := cmp.Or(reportsErr, err); err != nil || len(some) > 0 && q.storedBy(some) {
+		return nil, err
+	}
+	return all.namesBut(some), nil
+}
+
+// reporting returns the keepers whose reports are good. One that has made none has nil.
+func (tx *Tx) reporting(all Keepers, good func(*Report) bool) (some Keepers, err error) {
 	for _, k := range all {
-		if !all.counts(k) {
-			continue
-		}
-		if online, err := tx.online(k.Host); err != nil || online {
+		r, err := tx.Report(k.Host)
+		if err != nil {
 			return nil, err
 		}
-		names = append(names, k.name())
-	}
-	return names, err
-}
-
-// KeepersWithout names them all, unless one has a policy with a serial, or a later one, on its disk.
-func (tx *Tx) KeepersWithout(serial uint64, s Successor) (names []string, err error) {
-	all, err := tx.KeepersFor(s)
-	for _, k := range all {
-		if r, err := tx.Report(k.Host); err != nil || r != nil && r.Stored && r.Serial >= serial {
-			return nil, err
+		if good(r) {
+			some = append(some, k)
 		}
-		names = append(names, k.name())
 	}
-	return names, err
+	return some, nil
 }
 
-func (tx *Tx) online(host string) (bool, error) {
-	r, err := tx.Report(host)
-	return r != nil && r.Online, err
-}
+func isOnline(r *Report) bool { return r != nil && r.Online }

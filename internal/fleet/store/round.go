@@ -24,7 +24,7 @@ func (tx *Tx) Round() (Round, error) {
 	if r == nil || r.Server != tx.server {
 		return Round{}, err
 	}
-	if highest, err := tx.ballot(); err != nil || highest.Round != r.ID {
+	if highest, err := tx.promise(); err != nil || highest.Round != r.ID {
 		return Round{}, err
 	}
 	return *r, err
@@ -48,15 +48,16 @@ func (tx *Tx) BeginRound() (Round, error) {
 	return r, tx.putRound(r)
 }
 
-// EndRound declares the database the newest. A lighthouse that has not answered is taken for gone, until it returns.
+// EndRound declares the database the newest. Unless a majority has, a lighthouse that has not answered is taken for gone, until it returns.
 func (tx *Tx) EndRound(r Round, now time.Time) error {
 	lighthouses, ledgersErr := tx.lighthouseLedgers()
+	q, quorumErr := tx.quorum()
 	restored, err := tx.Restored()
-	if err := cmp.Or(ledgersErr, err); err != nil {
+	if err := cmp.Or(ledgersErr, quorumErr, err); err != nil {
 		return err
 	}
 	for _, k := range lighthouses {
-		if k.Round == r.ID || !k.mayKeep(restored) {
+		if q.ends(r, lighthouses) || k.Round == r.ID || !k.mayKeep(restored) {
 			continue
 		}
 		k.WaivedAt = tx.head
@@ -108,15 +109,25 @@ type Answers struct {
 	Independent bool
 	// Unheard says that a ledger which could have confirmed a change by itself has not answered, or that no such ledger is whole.
 	Unheard bool
+	// Majority says that the whole ledgers have every confirmed change between them, whatever the others have.
+	Majority bool
+	// Spares says that a majority would do.
+	Spares bool
 }
 
 // Complete reports whether the round can end.
-func (a Answers) Complete() bool { return a.Vouched && len(a.Silent)+len(a.Emptied) == 0 }
+func (a Answers) Complete() bool { return a.Majority || a.FromAll() }
+
+// FromAll reports whether there is nobody left to hear from.
+func (a Answers) FromAll() bool { return a.Vouched && len(a.Silent)+len(a.Emptied) == 0 }
 
 // Advice says for whom the round waits, and how to go on without.
 func (a Answers) Advice() string {
 	const waive = "run 'laneway fleet serve' once with --trust-database"
 	switch {
+	case a.Majority:
+	case len(a.Silent) > 0 && a.Spares:
+		return fmt.Sprintf("most of the lighthouses must answer with whole ledgers, so let %s reach the authority, or if that cannot be, %s", strings.Join(a.Silent, " or "), waive)
 	case len(a.Silent) > 0:
 		return fmt.Sprintf("let %s reach the authority, or for a lighthouse that is gone for good, %s", strings.Join(a.Silent, " and "), waive)
 	case len(a.Emptied) > 0:
@@ -137,10 +148,15 @@ func (tx *Tx) Answers(r Round) (a Answers, err error) {
 	if err != nil {
 		return a, err
 	}
+	q, err := tx.quorum()
+	if err != nil {
+		return a, err
+	}
+	a.Spares, a.Majority = q.spares(), q.ends(r, lighthouses)
 	whole := func(k Keeper) bool { return k.Vouches(r) }
 	a.Independent = slices.ContainsFunc(lighthouses, func(k Keeper) bool { return whole(k) && !k.BesideDatabase })
 	a.Vouched = slices.ContainsFunc(lighthouses, whole) || !restored && !slices.ContainsFunc(lighthouses, Keeper.keeps)
-	keepers := slices.DeleteFunc(slices.Clone(lighthouses), func(k Keeper) bool { return !k.keeps() })
+	keepers := lighthouses.where(Keeper.keeps)
 	a.Unheard = slices.ContainsFunc(keepers, func(k Keeper) bool {
 		return keepers.counts(k) && k.Round != r.ID || !k.BesideDatabase && !a.Independent
 	})

@@ -119,7 +119,7 @@ func (tx *Tx) Merge(r Row, now time.Time) error {
 	case r.ID == hearsayID:
 		return decodeTo(r, tx.mergeHearsay)
 	case r.ID == ballotID:
-		return decodeTo(r, tx.mergeBallot)
+		return decodeTo(r, tx.mergePromise)
 	case r.ID == forgottenID:
 		return decodeTo(r, tx.NoteForgotten)
 	}

@@ -168,7 +168,7 @@ func TestWhoseCopyConfirmsAChange(t *testing.T) {
 		for _, l := range c.ledgers {
 			keepers = append(keepers, Keeper{Ledger: l})
 		}
-		if got := keepers.Confirmed(); got != c.want {
+		if got := keepers.storedByOne(); got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
 		}
 	}
