@@ -36,7 +36,7 @@ func (m *member) runNebula(version string) {
 func (f *managedFleet) addSigned(name string, gateway bool) *member {
 	f.t.Helper()
 	m, ca := f.addMachine(lab.HostOptions{Name: name}), filepath.Join(f.dir, "ca")
-	m.addr = netip.AddrFrom4([4]byte{10, 42, 1, byte(m.Index)})
+	m.addr = netip.AddrFrom4([4]byte{10, 76, 1, byte(m.Index)})
 	args := []string{"cert", "sign", "--ca-crt", ca + ".crt", "--ca-key", ca + ".key", "--version", "1", "--name", name, "--networks", m.addr.String() + "/16"}
 	if gateway {
 		args = append(args, "--unsafe-networks", m.LAN().String())
