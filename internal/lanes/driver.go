@@ -55,11 +55,11 @@ func (k *driver) join() {
 	k.reporter = reporter{env: &k.env, puncher: &k.puncher, survey: &k.survey}
 }
 
-func newDriver(h *host, t *plane.Tunnel, name string, now mono.Time) *driver {
+func newDriver(h *host, t *plane.Tunnel, peer Peer, now mono.Time) *driver {
 	base := &lane{Lane: t.Lanes().Base(), sampled: now}
-	k := &driver{env: env{host: h, tunnel: t.Lanes(), name: name, record: h.Record(t), lanes: []*lane{base}, nextTick: mono.Never}}
+	k := &driver{env: env{host: h, tunnel: t.Lanes(), name: peer.Name, addrs: peer.Addrs, record: peer.Record, lanes: []*lane{base}, nextTick: mono.Never}}
 	k.join()
-	k.paths = candidates.New(&h.Host, base.Path(), func(a netip.Addr) bool { return h.AllowRemote(t, a) })
+	k.paths = candidates.New(&h.Host, base.Path(), func(a netip.Addr) bool { return h.Allows(peer.Addrs, a) })
 	base.path = k.paths.Get(base.Path(), &path.RTT{})
 	base.path.InUse = true
 	k.share = loadShare{host: &h.load, bytes: k.carried(), sampled: now}
@@ -73,12 +73,8 @@ func newDriver(h *host, t *plane.Tunnel, name string, now mono.Time) *driver {
 }
 
 func (k *driver) run(now mono.Time) {
-	if k.removed {
-		return
-	}
-	// A hook may remove the driver during its step.
-	if due := k.step(now); !k.removed {
-		k.wake(max(due, now+1))
+	if !k.removed {
+		k.wake(max(k.step(now), now+1))
 	}
 }
 
@@ -208,7 +204,7 @@ func (k *driver) receive(e plane.Event, now mono.Time) mono.Time {
 	case *wire.OpenPaths:
 		k.puncher.openPaths(msg, now)
 	case *wire.Rendezvous:
-		k.host.Signalled(k.tunnel.Tunnel, msg, e.From.Addr, now)
+		k.raise(Event{Kind: EventSignal, Signal: msg, Path: e.From}, now)
 	case *wire.Summary:
 		k.summary.heardSummary(msg, now)
 		return mono.Never

@@ -2,6 +2,7 @@ package lanes
 
 import (
 	"cmp"
+	"net/netip"
 	"time"
 
 	"laneway/internal/candidates"
@@ -17,6 +18,7 @@ type env struct {
 	host    *host
 	tunnel  plane.Lanes
 	name    string
+	addrs   []netip.Addr
 	removed bool
 	// record is the peer's, and so is shared with the drivers of its other tunnels.
 	record *path.Record

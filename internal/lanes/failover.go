@@ -242,11 +242,11 @@ func (f *failover) act(a path.Action, now mono.Time) {
 		if f.senderWatch.listening() {
 			f.senderWatch.announce(now)
 		} else {
-			f.host.Suspect(f.tunnel.Tunnel, now)
+			f.raise(Event{Kind: EventSuspect}, now)
 		}
 	}
 	if a.Lane == 0 && (a.Kind == path.Recovered || a.Kind == path.Move) {
-		f.host.Reached(f.tunnel.Tunnel, now)
+		f.raise(Event{Kind: EventReached}, now)
 	}
 }
 
@@ -324,7 +324,7 @@ func (f *failover) declareDead(lane int, moved, now mono.Time) {
 		f.host.Log.Info("lane moved", "peer", f.name, "lane", lane, "from", f.moves[i].From, "to", f.moves[i].To, "reason", ReasonDead)
 	}
 	f.host.deadPaths.found(now)
-	f.host.PathFailed(now)
+	f.raise(Event{Kind: EventPathFailed}, now)
 }
 
 // deadPathMemory is about how long the other tunnels that one fault has hit take to find it.

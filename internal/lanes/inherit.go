@@ -50,7 +50,7 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session, now mono.Time) {
 }
 
 // Inherit is Add for a tunnel that another process saved. It sends nothing before the next Tick or Wake.
-func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now mono.Time) error {
+func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, of Peer, now mono.Time) error {
 	a := s.Agreement
 	if a == nil {
 		return errors.New("its agreement on lanes is missing")
@@ -59,7 +59,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	if own == nil || peer == nil {
 		return errors.New("its agreement on lanes is malformed")
 	}
-	k := newDriver(&m.host, t, name, now)
+	k := newDriver(&m.host, t, of, now)
 	k.greeting = greeting{own: *own, peer: *peer, acked: a.Acked, wantedSince: a.WantedSince}
 	k.opener.attempt, k.opener.opened, k.opener.closed, k.opener.sent = a.Attempt, a.Opened, a.Closed, parse[*wire.LaneHandshake](a.Reply)
 	k.paths.Primary, k.mtu.Limit, k.mtu.Searched = t.Path(), max(0, a.MTU), now

@@ -89,10 +89,10 @@ func (m *Manager) Requested(t *plane.Tunnel, now mono.Time) {
 func (sw *senderWatch) announce(now mono.Time) {
 	switch sw.listener.Announce(sw.tunnel.Activity(), now) {
 	case candidates.Query:
-		sw.host.Query(sw.tunnel.Tunnel, now)
+		sw.raise(Event{Kind: EventQuery}, now)
 	case candidates.Update:
 		if sw.paths.OwnNAT != wire.NoNAT { // any other host sees its address change
-			sw.host.UpdateLighthouses(now)
+			sw.raise(Event{Kind: EventAnnounce}, now)
 		}
 	case candidates.NoAnnouncement:
 	}

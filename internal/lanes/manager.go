@@ -6,7 +6,7 @@
 // and from probes, which are echoed with their arrival times. Package path judges whether a path works,
 // and package schedule which is best. A driver runs them for one tunnel, in parts that share an env: start at driver.step.
 //
-// It belongs to one goroutine, and has no clock or socket of its own.
+// It belongs to one goroutine, and has no clock or socket of its own. What it needs done by others, it raises as an Event.
 package lanes
 
 import (
@@ -22,6 +22,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
+	"laneway/internal/route"
 	"laneway/internal/schedule"
 	"laneway/internal/timer"
 	"laneway/internal/uplink"
@@ -38,14 +39,21 @@ type Settings struct {
 	Streams, Stripe bool
 	// NATSessions is lanes.nat.sessions.
 	NATSessions int
+	// MTU returns the longest packet that the device may yield for a peer, and Allows says whether
+	// that may be sent to at an underlay address. Both depend on nothing but their arguments.
+	MTU    func(peer []netip.Addr) int
+	Allows func(peer []netip.Addr, remote netip.Addr) bool
 }
 
-// SettingsOf reads the lanes section of a config.
-func SettingsOf(c config.Lanes) Settings {
+// SettingsOf reads a config, which must not change afterwards.
+func SettingsOf(cfg *config.Config, allows func([]netip.Addr, netip.Addr) bool) Settings {
+	c := cfg.Lanes
 	s := Settings{Count: c.Count, Limit: c.Count, Always: c.Open == config.OpenAlways, Streams: c.Windows, Stripe: c.Stripe, NATSessions: c.NAT.Sessions}
 	if !c.CountSet && c.Count > 0 {
 		s.Limit = wire.MaxLanes
 	}
+	s.MTU = func(peer []netip.Addr) int { return max(cfg.Tun.MTU, route.LargestMTU(cfg.Tun, peer)) }
+	s.Allows = allows
 	return s
 }
 
@@ -55,10 +63,6 @@ type Options struct {
 	Cipher config.Cipher
 	// Ports are the local port numbers, by slot.
 	Ports []uint16
-	// MTU returns the longest packet that the device may yield for a peer.
-	MTU func(*plane.Tunnel) int
-	// Record returns that of a tunnel's peer.
-	Record func(*plane.Tunnel) *path.Record
 	// Version is told to peers. So is Condition, which is opaque here.
 	Version   string
 	Condition func() uint32
@@ -76,27 +80,17 @@ type Options struct {
 	// Submit runs work of cost key operations elsewhere, after all base handshakes,
 	// and then its result here. It returns false if too much is waiting.
 	Submit func(cost int, work func() (done func(mono.Time))) bool
-	// Suspect is called, again and again, while no path answers.
-	Suspect func(*plane.Tunnel, mono.Time)
-	// Reached is called when the base has a path that works again.
-	Reached func(*plane.Tunnel, mono.Time)
-	// Query asks the lighthouses where a tunnel's peer is.
-	Query func(*plane.Tunnel, mono.Time)
-	// UpdateLighthouses shows them our address, without a word to any peer.
-	UpdateLighthouses func(mono.Time)
-	// PathFailed is told of each path that has proved dead.
-	PathFailed func(mono.Time)
-	// Migrate is called to make a route that works the tunnel's primary path.
-	Migrate func(*plane.Tunnel, plane.Path, mono.Time)
 	// Remotes returns the addresses that others give for a tunnel's peer.
 	Remotes func(*plane.Tunnel) []netip.AddrPort
-	// Signalled takes a message for package rendezvous, with its source, and ScanNear has that open our NAT to the ports around a peer's.
-	Signalled func(*plane.Tunnel, *wire.Rendezvous, netip.AddrPort, mono.Time)
-	ScanNear  func(netip.AddrPort, mono.Time)
-	// OwnAddress says whether an underlay address is one of this host's.
-	OwnAddress func(netip.Addr) bool
-	// AllowRemote says whether a peer may be sent to at an underlay address.
-	AllowRemote func(*plane.Tunnel, netip.Addr) bool
+}
+
+// Peer is what never changes about the host at the other end of a tunnel.
+type Peer struct {
+	Name string
+	// Addrs are those of its certificate.
+	Addrs []netip.Addr
+	// Record outlasts the tunnel.
+	Record *path.Record
 }
 
 // host is what all of a Manager's links share.
@@ -108,7 +102,10 @@ type host struct {
 	deadPaths, faultyPaths deadPaths
 	Options
 	candidates.Host
-	stats Stats
+	stats  Stats
+	events events
+	// addrs is what SetAddrs was last given.
+	addrs []netip.Addr
 	// unused has the ports for SignalAnew.
 	unused path.Pool
 	buf    []byte
@@ -140,8 +137,21 @@ func New(p *plane.Plane, opts Options) *Manager {
 	var seed [32]byte
 	_, _ = io.ReadFull(opts.Entropy, seed[:]) // crypto/rand never fails
 	links := map[*plane.Tunnel]*driver{}
-	local := candidates.Host{Pool: opts.Ports, Random: opts.Rand, Links: new(uplink.Set), Owns: opts.OwnAddress, Sessions: candidates.Sessions{Max: opts.NATSessions}}
-	return &Manager{plane: p, host: host{Options: opts, Host: local, nonces: rand.New(rand.NewChaCha8(seed)), drivers: links}, links: links}
+	local := candidates.Host{Pool: opts.Ports, Random: opts.Rand, Links: new(uplink.Set), Sessions: candidates.Sessions{Max: opts.NATSessions}}
+	m := &Manager{plane: p, host: host{Options: opts, Host: local, nonces: rand.New(rand.NewChaCha8(seed)), drivers: links}, links: links}
+	m.host.Owns = m.host.owns
+	return m
+}
+
+// SetAddrs takes the host's underlay addresses, which count only while its links are unknown.
+func (m *Manager) SetAddrs(addrs []netip.Addr) { m.host.addrs = addrs }
+
+// owns takes any address for the host's if none is known.
+func (h *host) owns(a netip.Addr) bool {
+	if links := h.Links.Links(); len(links) > 0 {
+		return slices.ContainsFunc(links, func(l uplink.Link) bool { return slices.Contains(l.Addrs, a) })
+	}
+	return len(h.addrs) == 0 || slices.Contains(h.addrs, a)
 }
 
 // Offer returns what to add to the reply to a marked handshake.
@@ -151,11 +161,11 @@ func (m *Manager) Offer() *wire.Offer {
 
 // Add takes charge of a tunnel whose peer is known to run Laneway. It takes over from the peer's last one, which may be nil.
 // waited is the time that its handshake took, if the peer said that it was busy.
-func (m *Manager) Add(t, last *plane.Tunnel, name string, waited time.Duration, now mono.Time) {
+func (m *Manager) Add(t, last *plane.Tunnel, peer Peer, waited time.Duration, now mono.Time) {
 	if m.links[t] != nil {
 		return
 	}
-	k := newDriver(&m.host, t, name, now)
+	k := newDriver(&m.host, t, peer, now)
 	k.timer = m.timers.New(k.run)
 	m.links[t] = k
 	if old := m.links[last]; old != nil {

@@ -134,7 +134,7 @@ func (en *env) moveMTU(to plane.Path, newTunnel bool) {
 // A wider link says nothing of the path beyond it, so the size in force stays until a search has ended.
 func (en *env) fitDevice() {
 	link, size := en.mtu.link, en.mtu.size()
-	en.mtu.device, en.mtu.link = en.host.MTU(en.tunnel.Tunnel), math.MaxInt
+	en.mtu.device, en.mtu.link = en.host.MTU(en.addrs), math.MaxInt
 	for _, l := range en.lanes {
 		if l.path != nil {
 			en.mtu.link = min(en.mtu.link, en.linkRoom(l.path))

@@ -11,7 +11,7 @@ import (
 
 // No probe reaches this peer. It holds the keys, and echoes the IDs that a counter would have given.
 func TestGuessedEchoesProveNoPath(t *testing.T) {
-	m, tunnels := alone(t, func(*plane.Tunnel, mono.Time) {})
+	m, tunnels := alone(t)
 	var results []lanes.PingResult
 	m.Ping(tunnels[0], mono.Start, func(r []lanes.PingResult) { results = r })
 	for id := range uint32(1000) {

@@ -132,16 +132,16 @@ func (void) Deliver([][]byte) error                { return nil }
 func (void) Now() mono.Time                        { return mono.Start }
 
 // alone returns a Manager with two tunnels into the void: one that it began, and one that it answered.
-func alone(t *testing.T, suspect func(*plane.Tunnel, mono.Time)) (*lanes.Manager, [2]*plane.Tunnel) {
+func alone(t *testing.T) (*lanes.Manager, [2]*plane.Tunnel) {
 	p := plane.New(plane.Config{NewIO: func() plane.IO { return void{} }, Alarm: func(mono.Time) {}})
 	m := lanes.New(p, lanes.Options{
-		Settings: lanes.Settings{Count: 8, Limit: 8, Always: true}, Ports: []uint16{4242, 61000, 61001}, Record: func(*plane.Tunnel) *path.Record { return new(path.Record) },
-		Budget: new(path.Budget), Suspect: suspect, Reached: func(*plane.Tunnel, mono.Time) {},
+		Settings: lanes.Settings{
+			Count: 8, Limit: 8, Always: true,
+			MTU: func([]netip.Addr) int { return 1300 }, Allows: func([]netip.Addr, netip.Addr) bool { return true },
+		},
+		Ports: []uint16{4242, 61000, 61001}, Budget: new(path.Budget), Remotes: func(*plane.Tunnel) []netip.AddrPort { return nil },
 		Rand: mathrand.New(mathrand.NewPCG(1, 2)), Entropy: rand.Reader, Log: slog.New(slog.DiscardHandler),
-		Submit:      func(int, func() func(mono.Time)) bool { return false },
-		MTU:         func(*plane.Tunnel) int { return 1300 },
-		PathFailed:  func(mono.Time) {},
-		AllowRemote: func(*plane.Tunnel, netip.Addr) bool { return true },
+		Submit: func(int, func() func(mono.Time)) bool { return false },
 	})
 	var tunnels [2]*plane.Tunnel
 	for i := range tunnels {
@@ -154,7 +154,7 @@ func alone(t *testing.T, suspect func(*plane.Tunnel, mono.Time)) (*lanes.Manager
 			t.Fatal(err)
 		}
 		p.SetPrimary(tunnel, mono.Start)
-		m.Add(tunnel, nil, "peer", 0, mono.Start)
+		m.Add(tunnel, nil, lanes.Peer{Name: "peer", Record: new(path.Record)}, 0, mono.Start)
 		tunnels[i] = tunnel
 	}
 	return m, tunnels
@@ -167,14 +167,18 @@ func runUntil(m *lanes.Manager, end mono.Time) {
 }
 
 func TestSuspectMayRemoveItsTunnel(t *testing.T) {
-	var m *lanes.Manager
-	m, tunnels := alone(t, func(tunnel *plane.Tunnel, _ mono.Time) { m.Remove(tunnel) })
+	m, tunnels := alone(t)
 	m.Check(tunnels[0], mono.Start)
 	pings, answers := 0, 0
 	for now := mono.Start; m.Stats().Links == 2; now = now.Add(5 * ms) {
 		pings++
 		m.Ping(tunnels[0], now, func([]lanes.PingResult) { answers++ })
 		m.Tick(now)
+		for _, e := range m.TakeEvents() {
+			if e.Kind == lanes.EventSuspect {
+				m.Remove(e.Tunnel)
+			}
+		}
 	}
 	if runUntil(m, mono.Start.Add(time.Minute)); answers != pings {
 		t.Errorf("%d pings had %d answers", pings, answers)
@@ -199,7 +203,7 @@ func FuzzManager(f *testing.F) {
 	}
 	f.Add(script)
 	f.Fuzz(func(t *testing.T, script []byte) {
-		m, tunnels := alone(t, func(*plane.Tunnel, mono.Time) {})
+		m, tunnels := alone(t)
 		now := mono.Start
 		for len(script) >= 2 {
 			end := min(len(script), 2+int(script[1]))

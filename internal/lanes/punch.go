@@ -85,7 +85,7 @@ func (pu *puncher) askToOpen(total int, urgent bool, now mono.Time) {
 	}
 	pu.punch(own, now)
 	if pu.paths.Repeating() && pu.paths.NeedsScan(now) {
-		pu.host.ScanNear(pu.paths.Primary.Addr, now)
+		pu.raise(Event{Kind: EventScanNear, Path: pu.paths.Primary}, now)
 	}
 	request.Urgent = urgent
 	var msg wire.LaneMessage = request
@@ -119,7 +119,7 @@ func (pu *puncher) heardPunch(msg *wire.Punch, from plane.Path, now mono.Time) {
 
 func (pu *puncher) openPaths(msg *wire.OpenPaths, now mono.Time) {
 	if pu.paths.NeedsScan(now) {
-		pu.host.ScanNear(pu.paths.Primary.Addr, now)
+		pu.raise(Event{Kind: EventScanNear, Path: pu.paths.Primary}, now)
 	}
 	if routes := pu.paths.Grant(msg, now); pu.host.Budget.Spend(path.Handshake, len(routes), 0, now) {
 		pu.punch(routes, now)

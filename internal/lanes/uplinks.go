@@ -179,9 +179,9 @@ func (pc *pairChooser) reviewPairs(moving bool, now mono.Time) {
 	// The primary path is what a lighthouse hands out, and what keeps a NAT open.
 	primary, used := ps.Pairs[0], ps.PairOf(pc.base().Route)
 	if used != nil && used != primary && used.Answering() && (primary.Silent(now) || ps.Cost(primary) > ps.Cost(used)) {
-		pc.host.Migrate(pc.tunnel.Tunnel, used.Route, now)
+		pc.raise(Event{Kind: EventMigrate, Path: used.Route}, now)
 	} else if used == primary && ps.Surcharge(ps.Primary) > 0 && ps.Surcharge(pc.base().Route) == 0 {
-		pc.host.Migrate(pc.tunnel.Tunnel, pc.host.Links.ByBestHop(ps.Primary), now)
+		pc.raise(Event{Kind: EventMigrate, Path: pc.host.Links.ByBestHop(ps.Primary)}, now)
 	}
 }
 

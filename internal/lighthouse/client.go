@@ -96,11 +96,6 @@ func (d *Discovery) Advertised() []netip.AddrPort {
 	return addrs
 }
 
-// MayBeLocal reports whether an address is among those that Watch has found, or it has found none.
-func (d *Discovery) MayBeLocal(a netip.Addr) bool {
-	return len(d.local) == 0 || slices.Contains(d.local, a)
-}
-
 // Observe takes what Watch has found. A change in what this host advertises
 // makes an update due at once.
 func (d *Discovery) Observe(now mono.Time, s Surroundings) Output {

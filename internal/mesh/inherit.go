@@ -206,7 +206,7 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 		}
 	}
 	if t.Laneway() {
-		return h.lanes.Inherit(pt, &saved.Session, peer.Name, now)
+		return h.lanes.Inherit(pt, &saved.Session, lanePeer(t), now)
 	}
 	return nil
 }

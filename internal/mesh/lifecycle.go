@@ -63,7 +63,7 @@ func (r *lifecycle) accept(t *hostmap.Tunnel, now mono.Time) {
 	}
 	t.TakeFlows(last, now)
 	if t.Laneway() {
-		r.lanes.Add(t.Tunnel, last, t.Cert.Name, t.Retried, now)
+		r.lanes.Add(t.Tunnel, last, lanePeer(t), t.Retried, now)
 	}
 	if old := t.Peer.Primary(); old != nil && r.outranks(old, t) {
 		r.retire(t, now)

@@ -82,6 +82,7 @@ func (m *Mesh) advertise(names map[string][]netip.Addr, now mono.Time) {
 	// A lighthouse keeps only the first few of each family, and a host may have more bridges for guests than that.
 	offered := slices.DeleteFunc(slices.Clone(local), func(a netip.Addr) bool { return !m.self.Links.Offered(a) })
 	local = append(offered, slices.DeleteFunc(local, m.self.Links.Offered)...)
+	m.lanes.SetAddrs(local)
 	m.discoverer.apply(m.discovery.Observe(now, lighthouse.Surroundings{Local: local, Names: names}), now)
 }
 

@@ -160,13 +160,16 @@ func (m *Mesh) removed(t *hostmap.Tunnel, last bool, now mono.Time) {
 
 // Deadline is when Tick is next due. Any other call, and any Job's done, may change it.
 func (m *Mesh) Deadline() mono.Time {
-	return min(m.timers.Deadline(), m.lanes.Deadline(), m.discovery.Deadline(), m.gate.Deadline())
+	return min(m.timers.Deadline(), m.lanes.Deadline(), m.lanes.EventsDue(), m.discovery.Deadline(), m.gate.Deadline())
 }
 
 // Tick does what is due. If that is much, it leaves some, and Deadline stays in the past.
 func (m *Mesh) Tick(now mono.Time) {
 	if m.lanes.Deadline() <= now {
 		m.lanes.Tick(now)
+	}
+	for _, e := range m.lanes.TakeEvents() {
+		m.handleLaneEvent(e, now)
 	}
 	if m.gate.Deadline() <= now {
 		m.gate.Tick(now)
@@ -202,7 +205,7 @@ func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error
 	}
 	m.self.Config, m.self.Identity, m.self.Handshakes = cfg, id, host
 	m.discovery.Reload(now, cfg, id)
-	m.lanes.Configure(lanes.SettingsOf(cfg.Lanes))
+	m.lanes.Configure(m.laneSettings())
 	m.sweeper.start(now, func(t *hostmap.Tunnel, now mono.Time) {
 		m.lanes.Reconfigure(t.Tunnel, now)
 		m.applyLinks(t, m.self.Links, now)

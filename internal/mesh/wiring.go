@@ -3,7 +3,6 @@ package mesh
 import (
 	"crypto/sha256"
 	"net/netip"
-	"slices"
 
 	"golang.org/x/time/rate"
 
@@ -15,10 +14,6 @@ import (
 	"laneway/internal/mesh/rendezvous"
 	"laneway/internal/mono"
 	"laneway/internal/path"
-	"laneway/internal/plane"
-	"laneway/internal/route"
-	"laneway/internal/uplink"
-	"laneway/internal/wire"
 )
 
 // join makes the machines, and gives each the others that it calls.
@@ -58,51 +53,8 @@ func (m *Mesh) join(o Options, now mono.Time) {
 
 func (m *Mesh) newLanes(o Options, budget *path.Budget) *lanes.Manager {
 	return lanes.New(o.Plane, lanes.Options{
-		Settings: lanes.SettingsOf(o.Config.Lanes), Cipher: o.Config.Cipher, Ports: o.Ports, Version: o.Version, Condition: o.Condition,
+		Settings: m.laneSettings(), Cipher: o.Config.Cipher, Ports: o.Ports, Version: o.Version, Condition: o.Condition,
 		Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane, RekeyPackets: o.RekeyPackets, NoLaneFrames: o.NoLaneFrames,
-		Budget: budget, PathFailed: m.nebulaPaths.PathFailed,
-		Suspect: func(pt *plane.Tunnel, now mono.Time) {
-			if t := m.table.Find(pt); t != nil {
-				m.liveness.verify(t, hostmap.Unreachable, now)
-			}
-		},
-		Reached: func(pt *plane.Tunnel, now mono.Time) {
-			if t := m.table.Find(pt); t != nil && t.Bypassed() { // whose flows return with the reply
-				m.liveness.Out.Test(t, now)
-			}
-		},
-		Query: func(pt *plane.Tunnel, now mono.Time) {
-			if t := m.table.Find(pt); t != nil {
-				m.discoverer.query(t.Peer.Addr, now)
-			}
-		},
-		ScanNear: m.rendezvous.ScanNear,
-		Signalled: func(pt *plane.Tunnel, msg *wire.Rendezvous, from netip.AddrPort, now mono.Time) {
-			if t := m.table.Find(pt); t != nil {
-				m.rendezvous.Handle(t, msg, from, now)
-			}
-		},
-		OwnAddress: func(a netip.Addr) bool {
-			links := m.self.Links.Links()
-			return len(links) == 0 && m.discovery.MayBeLocal(a) || slices.ContainsFunc(links, func(l uplink.Link) bool { return slices.Contains(l.Addrs, a) })
-		},
-		UpdateLighthouses: func(now mono.Time) { m.discovery.UpdateSoon(now) },
-		MTU: func(pt *plane.Tunnel) int {
-			if t := m.table.Find(pt); t != nil {
-				return max(m.self.Config.Tun.MTU, route.LargestMTU(m.self.Config.Tun, t.Cert.Addrs))
-			}
-			return m.self.Config.Tun.MTU
-		},
-		Migrate: func(pt *plane.Tunnel, to plane.Path, now mono.Time) {
-			if t := m.table.Find(pt); t != nil {
-				m.roaming.migrate(t, to, hostmap.Forced, "its lanes have left that link", now)
-			}
-		},
-		Remotes: m.remotes,
-		Record:  func(pt *plane.Tunnel) *path.Record { return &m.table.Find(pt).Peer.Paths },
-		AllowRemote: func(pt *plane.Tunnel, remote netip.Addr) bool {
-			t := m.table.Find(pt)
-			return t != nil && m.self.Allows(t.Cert.Addrs, remote)
-		},
+		Budget: budget, Remotes: m.remotes,
 	})
 }
