@@ -386,6 +386,9 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 		}
 	} else if m, due := o.move(f, t, leg, now); due {
 		o.mark(&m, f.generation, key)
+		if begins { // a copy that followed the stream would be late, and pass for reordering
+			o.items[len(o.items)-1].tail = tail.Dropped
+		}
 		if ends || begins {
 			f.ending = new(m)
 		}

@@ -32,9 +32,12 @@ func (f *flow) planTail(it *item, now mono.Time) {
 
 // noteTail follows the sealing of an item into c, with the sequence numbers before next.
 func (c *sendBatch) noteTail(it *item, next uint64) {
-	n := tail.Note{Flow: it.Info.Flow, Plan: it.tail, Seq: next - 1, Start: len(c.Data) - it.LastSegmentLen() - wire.Overhead, End: len(c.Data), ECN: c.TOS & packet.CE}
-	if pieces := it.lastPieces(); pieces > 0 {
-		n.Start, n.Stride = n.Start-wire.HeadLen-(pieces-1)*wire.Overhead, it.slice+wire.Overhead
+	n := tail.Note{Flow: it.Info.Flow, Plan: it.tail, Seq: next - 1, End: len(c.Data), ECN: c.TOS & packet.CE}
+	if n.Plan.Keeps() {
+		n.Start = n.End - it.LastSegmentLen() - wire.Overhead
+		if pieces := it.lastPieces(); pieces > 0 {
+			n.Start, n.Stride = n.Start-wire.HeadLen-(pieces-1)*wire.Overhead, it.slice+wire.Overhead
+		}
 	}
 	if last := len(c.tails) - 1; last >= 0 && c.tails[last].Flow == n.Flow {
 		c.tails = c.tails[:last]

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -73,5 +74,21 @@ func TestCrowdSharesAPathByHost(t *testing.T) {
 		ratio := got / greedy / ((sum - got) / (clients - greedy))
 		s.Logf("%.2f times, %.0f%% of the path", ratio, sum*8/4/1e6)
 		s.want(ratio > 0.5 && ratio < 4, "32 connections get %.2f times what one does", ratio)
+	})
+}
+
+// A copy of a flow's last plain segment that followed its stream was refused as late, and so taught the receiver to wait 100 ms at every gap.
+func TestCallsBesideManyTransfersWaitOnlyForTheQueue(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		c, _ := s.pullingCrowd(sim.Link{Delay: ms / 2, Rate: 100e6, Queue: 20 * ms}, 1, func(int) int { return 0 })
+		calls := s.AddCalls(c.hub, c.peers[0], 20*ms, sim.Route{})
+		for range 3 {
+			for range 128 {
+				s.AddTransfer(c.hub, c.peers[0], sim.TransferOptions{Size: 200_000})
+			}
+			s.run(2500 * ms)
+		}
+		slow := slices.Sorted(slices.Values(calls.Times))[len(calls.Times)*9/10]
+		s.want(slow < 25*ms, "a tenth of the calls took %v or more", slow)
 	})
 }
