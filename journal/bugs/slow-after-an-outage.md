@@ -1,6 +1,6 @@
 # Partly open: a flow can wait over 3 s after a host's outage has ended
 
-> **Open: flows take over 3 s to resume.** After an outage TCP waits out its own timeouts if its host runs Nebula or had no daemon, or if its reader's runs Nebula and had shut the window.
+> **Open: flows take over 3 s to resume.** After an outage TCP waits out its own timeouts if its host runs Nebula or had no daemon, or if its reader's runs Nebula and had shut the window. Bulk transfers resume at once after an outage of 10 s or more, but can then stall again for seconds, mostly with BBR.
 
 **Found by** earlier chaos runs ([the fourth closing check](../checks/closing-check-4.md)): TCP waited up to 4.5 s between Laneway hosts and 9.4 s with Nebula, and UDP 0.6 and 1.3 s. CI allowed 60 s and said nothing.
 
@@ -108,3 +108,18 @@ and the retry leaves once, on whichever tunnel then works. It is handed over at 
 **What failed first.** The waiting retry was looked at every 100 ms. After a cut of 10 s it left 57 ms behind the peer's answer to a test, the peer's own patience ran out in between, and TCP waited 7 s. An answer now has it looked at at once. That race is still one round trip wide.
 
 **Tests.** The simulation's tests of outages are unchanged, and its TCP has lost RFC 6069. `TestWatchfulSocketsResumeInTimeAfterAnOutage` replaces the test of the kernel's timeout, and `TestOnlyALateRetryToASuspectPeerWaitsForIt` the test of the errors.
+
+### Bulk transfers stall a second time, with either cure
+
+32 transfers ran over eight paths of 20 Mbit/s on the real kernel, through cuts of 11 to 27 s. The table has the longest stall of any in the 14 s after the cut, in seconds, with one run for each length. The VM was busy.
+
+| Cut, s | 11 | 13 | 16 | 20 | 25 | 27 |
+|---|---|---|---|---|---|---|
+| CUBIC, with the ICMP | 0.7 | 1.0 | 1.6 | 2.9 | 1.3 | 1.3 |
+| CUBIC, withheld | 0.6 | 0.6 | **10.1** | 1.5 | 1.0 | 1.6 |
+| BBR, with the ICMP | 3.4 | 13.8 | 13.7 | 13.8 | 6.8 | 7.6 |
+| BBR, withheld | 0.4 | 3.7 | 14.1 | 6.0 | 7.4 | 7.5 |
+
+**Wrong guess:** that only the withheld retry teaches a long round trip. The timeouts reached the length of the whole outage with the ICMP too. In two traced runs, all 32 resumed within 0.2 s, and `ss` then showed why they stopped.
+A retry is often a duplicate, as only its acknowledgement was lost. The answer to it echoes a timestamp from before the outage, so Linux measures a round trip of 20 s, takes the timeout for spurious, and counts the rest of the flight as still on its way. BBR's window of 4 is then full until the tail-loss probe, two smoothed round trips later.
+By reading, that happens with no tunnel too. The stalls of 10 s and more were not traced.
