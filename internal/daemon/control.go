@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"time"
 
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
+	"laneway/internal/pump"
 )
 
 const (
@@ -18,10 +20,12 @@ const (
 	liveBurst      = 64
 	handshakeBurst = 512
 	otherBurst     = 32
-	// maxWorkers bounds the goroutines that do public-key work.
-	maxWorkers = 4
-	// jobsPerWorker keeps a worker fed while its results wait their turn.
+	// jobsPerWorker keeps a worker fed while its results wait their turn. A turn takes all results, so maxJobs bounds its length.
 	jobsPerWorker = 64
+	maxJobs       = 512
+	// The control goroutine is behind once it has had work waiting for behindAfter. Others then make its system calls.
+	// That costs a wake-up, and makes the times of probes less exact, so it is far above any burst of a host that keeps up.
+	behindAfter = 20 * time.Millisecond
 )
 
 var errStopping = errors.New("the daemon is shutting down")
@@ -37,6 +41,7 @@ type machine interface {
 // control is the one goroutine that may touch the mesh, and the ways to reach it.
 type control struct {
 	inbox   *inbox
+	outbox  *pump.Outbox
 	alarm   *alarm
 	workers int
 	rang    chan struct{}
@@ -46,16 +51,18 @@ type control struct {
 	stopped chan struct{}
 }
 
-func newControl(timer *alarm) *control {
+func newControl(timer *alarm, outbox *pump.Outbox) *control {
 	// Half the cores at most, so that a storm of handshakes leaves the rest to live tunnels.
-	workers := min(max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())/2, 1), maxWorkers)
+	workers := max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())/2, 1)
+	jobs := min(workers*jobsPerWorker, maxJobs)
 	return &control{
 		inbox:   newInbox(),
+		outbox:  outbox,
 		alarm:   timer,
 		workers: workers,
 		rang:    make(chan struct{}, 1),
-		jobs:    make(chan mesh.Job, workers*jobsPerWorker),
-		results: make(chan func(mono.Time), workers*jobsPerWorker),
+		jobs:    make(chan mesh.Job, jobs),
+		results: make(chan func(mono.Time), jobs),
 		calls:   make(chan func(mono.Time)),
 		stopped: make(chan struct{}),
 	}
@@ -64,8 +71,13 @@ func newControl(timer *alarm) *control {
 // run drives m until ctx ends, and then closes it, unless it is to be handed over.
 func (c *control) run(ctx context.Context, m machine) {
 	defer close(c.stopped)
+	defer c.outbox.EndTurn(false)
 	queues := &c.inbox.queues
+	var busySince mono.Time
 	for {
+		if busySince == 0 {
+			busySince = mono.Now()
+		}
 		c.serve(m, classLive, liveBurst)
 		if m.Deadline() <= mono.Now() {
 			// A timeout must not pass judgement on a peer whose answer is already here.
@@ -77,17 +89,23 @@ func (c *control) run(ctx context.Context, m machine) {
 		}
 		select {
 		case call := <-c.calls:
+			c.endTurn(c.inbox.behind.Load()) // as it may take long
 			call(mono.Now())
 		default:
 		}
 		c.serve(m, classWanted, otherBurst)
 		c.serve(m, classHandshake, handshakeBurst)
 		c.serve(m, classHint, otherBurst)
-		if due := m.Deadline(); due <= mono.Now() {
+		now, due := mono.Now(), m.Deadline()
+		if due <= now {
 			c.ring()
 		} else {
 			c.alarm.ringBy(due)
 		}
+		if !c.hasWork() {
+			busySince = 0
+		}
+		c.endTurn(busySince != 0 && now.Sub(busySince) >= behindAfter)
 
 		// Select chooses evenly among the ready cases, so none of them can starve another.
 		select {
@@ -111,6 +129,20 @@ func (c *control) run(ctx context.Context, m machine) {
 			return
 		}
 	}
+}
+
+// hasWork reports whether the next turn will begin at once.
+func (c *control) hasWork() bool {
+	waiting := len(c.rang) + len(c.results) + len(c.inbox.unrouted)
+	for _, queue := range c.inbox.queues {
+		waiting += len(queue)
+	}
+	return waiting > 0
+}
+
+func (c *control) endTurn(behind bool) {
+	c.inbox.behind.Store(behind)
+	c.outbox.EndTurn(behind)
 }
 
 // serve handles up to limit of the events of a class that are waiting now.

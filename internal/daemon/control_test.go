@@ -11,8 +11,12 @@ import (
 	"time"
 
 	"laneway/internal/api"
+	"laneway/internal/config"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
+	"laneway/internal/pump"
+	"laneway/internal/uplink"
+	"laneway/internal/uplink/uplinktest"
 )
 
 const (
@@ -46,7 +50,7 @@ func drive(t *testing.T, deadline mono.Time, fill func(*inbox)) (c *control, r *
 	if err != nil {
 		t.Fatal(err)
 	}
-	c, r = newControl(timer), &recorder{deadline: deadline, ticked: make(chan int, 1)}
+	c, r = newControl(timer, pump.NewOutbox(func() plane.IO { return nil })), &recorder{deadline: deadline, ticked: make(chan int, 1)}
 	fill(c.inbox)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -234,5 +238,34 @@ func TestProbesLeaveRoomForOtherMessages(t *testing.T) {
 	}
 	if !in.post(plane.Event{Kind: plane.EventMessage, Tunnel: new(plane.Tunnel)}) {
 		t.Error("a message found no room")
+	}
+}
+
+// askedRouter tells of each destination that it is asked about.
+type askedRouter struct {
+	uplinktest.AnyLink
+	asked *sync.Map
+}
+
+func (r askedRouter) LookUp(q uplink.Query) uplink.Route {
+	r.asked.Store(q.To, true)
+	return r.AnyLink.LookUp(q)
+}
+
+func TestAHandshakesRouteIsLookedUpAheadOnlyWhileControlIsBehind(t *testing.T) {
+	local := netip.MustParseAddr("192.0.2.1")
+	links := uplinktest.AnyLink{{Index: 2, Name: "eth0", Addrs: []netip.Addr{local}}}
+	router, in := askedRouter{links, new(sync.Map)}, newInbox()
+	in.links.Store(uplink.New(links, router, &config.Config{}, netip.IPv4Unspecified()))
+	go in.route(t.Context())
+	for source, behind := range []bool{false, true} {
+		e := from(plane.EventHandshake, source)
+		e.From.Local = local
+		in.behind.Store(behind)
+		in.post(e)
+		got := in.release(<-in.queues[classHandshake])
+		if _, asked := router.asked.Load(got.From.Addr); asked != behind {
+			t.Errorf("behind=%v: asked is %v", behind, asked)
+		}
 	}
 }

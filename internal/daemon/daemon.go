@@ -65,7 +65,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	_, _ = crand.Read(seed[:]) // it never fails
 	random := rand.New(rand.NewChaCha8(seed))
 
-	p := &parts{log: log, edge: edge, control: newControl(edge.controlAlarm), dns: dns.NewServer(log.Logger), names: make(chan string, maxWantedNames)}
+	p := &parts{log: log, edge: edge, dns: dns.NewServer(log.Logger), names: make(chan string, maxWantedNames)}
 	p.hostNames.queries = make(chan plane.ServiceMessage, maxNameQueries)
 	p.gateways.notices = make(chan plane.ServiceMessage, maxLANNotices)
 	p.dns.SetHost(cfg, id)
@@ -86,6 +86,9 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	if edge.stack != nil {
 		p.device, queueOf = edge.stack, edge.stack.QueueOf
 	}
+	output := pump.NewOutput(p.device, p.carrier)
+	p.control = newControl(edge.controlAlarm, pump.NewOutbox(output.NewIO))
+	p.control.inbox.links.Store(edge.links)
 	p.plane = plane.New(plane.Config{
 		Cipher:    cfg.Cipher,
 		Firewall:  p.firewall,
@@ -97,7 +100,8 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		BBRMinRTT: sockets.BBRMinRTT,
 		USO:       edge.device != nil && edge.device.Features().USO,
 		Epoch:     random.Uint64(),
-		NewIO:     pump.NewOutput(p.device, p.carrier).NewIO,
+		NewIO:     output.NewIO,
+		OwnIO:     p.control.outbox,
 		Notify:    p.notify,
 		Alarm:     edge.planeAlarm.ringBy,
 
@@ -172,6 +176,8 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 	go p.storeNames(ctx)
 	go p.weighNames(ctx)
 	group.Go(func() error { p.answerNames(ctx); return nil })
+	group.Go(func() error { p.control.outbox.Run(ctx); return nil })
+	group.Go(func() error { p.control.inbox.route(ctx); return nil })
 	for range p.control.workers {
 		group.Go(func() error { p.control.work(ctx); return nil })
 	}

@@ -30,7 +30,7 @@ type hostNames struct {
 	lookups sync.Map
 }
 
-func offer(to chan plane.ServiceMessage, m plane.ServiceMessage) bool {
+func offer[T any](to chan T, m T) bool {
 	select {
 	case to <- m:
 		return true

@@ -1,12 +1,14 @@
 package daemon
 
 import (
+	"context"
 	"hash/maphash"
 	"net/netip"
 	"sync/atomic"
 
 	"laneway/internal/bound"
 	"laneway/internal/plane"
+	"laneway/internal/uplink"
 )
 
 // class is a queue of the inbox. Each has its own bound, so that a flood of one
@@ -48,12 +50,18 @@ const (
 	// needed, to be answered there. copyBuckets is so many that different messages seldom count as copies.
 	copyShare   = 4
 	copyBuckets = 16384
+	// maxUnrouted is some 20 ms of look-ups. Any more handshakes go without, so that a flood of junk is not slowed by them.
+	maxUnrouted = 512
 )
 
 // inbox carries events from the data path's threads to the control goroutine.
 type inbox struct {
 	queues    [numClasses]chan plane.Event
 	overflows bound.Counts
+	// While the control goroutine is behind, handshakes first wait in unrouted, until links knows the routes to their sources.
+	behind   atomic.Bool
+	unrouted chan plane.Event
+	links    atomic.Pointer[uplink.Set]
 
 	seed    maphash.Seed
 	waiting [sourceBuckets]atomic.Int32 // handshakes, by source
@@ -62,7 +70,7 @@ type inbox struct {
 }
 
 func newInbox() *inbox {
-	in := &inbox{seed: maphash.MakeSeed()}
+	in := &inbox{seed: maphash.MakeSeed(), unrouted: make(chan plane.Event, maxUnrouted)}
 	for c := range in.queues {
 		in.queues[c] = make(chan plane.Event, classes[c].limit)
 	}
@@ -94,16 +102,40 @@ func (in *inbox) post(e plane.Event) bool {
 		return true
 	}
 	crowdsOut := e.Kind == plane.EventLaneControl && len(in.queues[c]) >= laneControlShare
-	if held <= sourceShare && !crowdsOut {
+	if held > sourceShare || crowdsOut {
+		in.refuse(e)
+		return false
+	}
+	if c == classHandshake && in.behind.Load() && offer(in.unrouted, e) {
+		return true
+	}
+	return in.enqueue(e)
+}
+
+func (in *inbox) enqueue(e plane.Event) bool {
+	queued := offer(in.queues[classOf(e)], e)
+	if !queued {
+		in.refuse(e)
+	}
+	return queued
+}
+
+func (in *inbox) refuse(e plane.Event) {
+	in.release(e)
+	in.overflows.Overflow(classes[classOf(e)].table)
+}
+
+// route passes on the handshakes in unrouted, until ctx ends.
+func (in *inbox) route(ctx context.Context) {
+	for {
 		select {
-		case in.queues[c] <- e:
-			return true
-		default:
+		case e := <-in.unrouted:
+			in.links.Load().Foresee(e.From)
+			in.enqueue(e)
+		case <-ctx.Done():
+			return
 		}
 	}
-	in.release(e)
-	in.overflows.Overflow(classes[c].table)
-	return false
 }
 
 // release gives an event's place back to its source, and returns the event. It must follow each

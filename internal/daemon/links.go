@@ -85,6 +85,7 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 		}
 		if failure = cmp.Or(err, rulesErr); interfaces != nil && (links == nil || !links.Holds(interfaces, rules)) {
 			links = p.edge.judgeLinks(interfaces, rules, cfg)
+			p.control.inbox.links.Store(links)
 			_ = p.control.call(ctx, func(now mono.Time) { p.edge.links = links; p.mesh.SetLinks(links, now) })
 			p.setNarrow(links.Narrow())
 		}

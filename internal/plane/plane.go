@@ -92,6 +92,8 @@ type Config struct {
 	// Epoch is random, and tells this run of the daemon from the last.
 	Epoch uint64
 	NewIO func() IO
+	// OwnIO, unless nil, is the way out for what the control goroutine sends.
+	OwnIO IO
 	// Notify queues an event, and returns false if there is no room. It is
 	// called from any thread, with locks held.
 	Notify func(Event) bool
@@ -148,7 +150,10 @@ func New(cfg Config) *Plane {
 	p.peers.init()
 	p.peers.gates.Host = p.gateHost()
 	p.strays = make([]mono.Instant, strayBuckets)
-	p.own.out = p.NewOutbound(cfg.NewIO())
+	if cfg.OwnIO == nil {
+		cfg.OwnIO = cfg.NewIO()
+	}
+	p.own.out = p.NewOutbound(cfg.OwnIO)
 	p.timers.in = p.NewInbound(cfg.NewIO())
 	p.timers.out = p.NewOutbound(p.timers.in.io)
 	p.early.in = p.NewInbound(cfg.NewIO())

@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+
+	"laneway/internal/underlay"
 )
 
 const (
@@ -21,7 +23,8 @@ const (
 
 // answers lists what the kernel has told a Set, for another goroutine to check.
 type answers struct {
-	mu sync.Mutex
+	mu      sync.Mutex
+	byQuery map[Query]*group
 	// These only grow, so a copy of one can be read with no lock.
 	list   []answer
 	groups []*group
@@ -52,13 +55,32 @@ type answer struct {
 	*group
 }
 
-func (s *Set) ask(q Query) Route {
-	return remember(s.routes, q, func() *group { return s.answers.add(q, s.router.LookUp(q)) }).route
+// Foresee asks the kernel what an answer to a datagram will need to know, to spare the Set's own goroutine that. It may be called from any.
+func (s *Set) Foresee(from underlay.Path) {
+	if s.judges(from) {
+		s.ask(s.choiceQuery(from.Addr))
+		s.ask(Query{To: from.Addr, Source: from.Local})
+	}
 }
 
+func (s *Set) ask(q Query) Route {
+	s.answers.mu.Lock()
+	g := s.answers.byQuery[q]
+	s.answers.mu.Unlock()
+	if g == nil {
+		g = s.answers.add(q, s.router.LookUp(q))
+	}
+	return g.route
+}
+
+// add returns the first answer to q, if another goroutine has just brought one.
 func (a *answers) add(q Query, route Route) *group {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	return remember(a.byQuery, q, func() *group { return a.record(q, route) })
+}
+
+func (a *answers) record(q Query, route Route) *group {
 	if a.weight++; q.Trial {
 		a.weight += trialWeight - 1
 	}

@@ -88,3 +88,15 @@ func TestAFewStraysTrialsAreShedThoughTheirLookUpsAreNot(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatIsForeseenIsNotAskedAgain(t *testing.T) {
+	router := &counting{table: table{{"0.0.0.0/0", "eth0", 0}}}
+	s := New(server()[:2], router, &config.Config{}, addr("0.0.0.0"))
+	from := s.Routes(netip.MustParseAddrPort("172.16.0.1:4242"))[0]
+	from.Addr = netip.MustParseAddrPort("172.16.0.2:4242")
+	s.Foresee(from)
+	router.lookUps = 0
+	if !s.Permits(s.Answer(from)) || router.lookUps != 0 {
+		t.Errorf("the answer is forbidden, or took %d look-ups", router.lookUps)
+	}
+}

@@ -66,12 +66,14 @@ func (r Route) within(other Route) bool {
 func (r Route) refuses() bool { return r.Links == nil && !r.Missing }
 
 // choice returns the route that Nebula's datagrams would take.
-func (s *Set) choice(to netip.AddrPort) Route {
+func (s *Set) choice(to netip.AddrPort) Route { return s.lookUp(s.choiceQuery(to)) }
+
+func (s *Set) choiceQuery(to netip.AddrPort) Query {
 	q := Query{To: to}
 	if !s.host.IsUnspecified() {
 		q.Source = s.host
 	}
-	return s.lookUp(q)
+	return q
 }
 
 // link takes an interface that is newer than the Set for a tunnel, as nothing goes around one of those.

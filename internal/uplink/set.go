@@ -10,7 +10,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// Set is a host's links, until they or the routes change. But for Stale, Holds and Narrow, it belongs to one goroutine.
+// Set is a host's links, until they or the routes change. But for Stale, Holds, Narrow and Foresee, it belongs to one goroutine.
 // Its zero value knows of none, and leaves every choice to the kernel.
 type Set struct {
 	interfaces []Interface
@@ -29,7 +29,6 @@ type Set struct {
 	host netip.Addr
 	// several says that more than one interface has an address, and unnumbered that some card or veth has none.
 	several, unnumbered bool
-	routes              map[Query]*group
 	egresses            map[ends]*egress
 	lastEgress          *egress
 	otherPorts          map[Query]netip.AddrPort
@@ -40,8 +39,8 @@ type Set struct {
 func New(interfaces []Interface, router Router, cfg *config.Config, host netip.Addr) *Set {
 	s := &Set{
 		interfaces: interfaces, links: judge(interfaces, cfg, host), preferred: cfg.PreferredRanges, router: router, rules: router.Rules(), host: host.WithZone(""),
-		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, routes: map[Query]*group{}, egresses: map[ends]*egress{}, otherPorts: map[Query]netip.AddrPort{},
-		answers: answers{latest: map[groupKey]*group{}},
+		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, egresses: map[ends]*egress{}, otherPorts: map[Query]netip.AddrPort{},
+		answers: answers{byQuery: map[Query]*group{}, latest: map[groupKey]*group{}},
 	}
 	addressed := 0
 	for i := range s.links {

@@ -205,7 +205,7 @@ A responder that still gets copies also replies from pool ports, and from others
 except for two Laneway initiators a second whose message 1 is under 3 s old.
 
 Each turn of the control goroutine serves live tunnels' events first, and then a burst of handshakes, each from a bounded queue. Key
-exchanges run on a few other goroutines: replies before new handshakes, and base tunnels' before lanes', which are paced. A lighthouse answers queries on the threads that read them.
+exchanges run on up to half the cores: replies before new handshakes, and base tunnels' before lanes', which are paced. A lighthouse answers queries on the threads that read them.
 A turn fires at most 128 timers of each queue, and what concerns every tunnel takes many turns (`mesh/sweep.go`). Scale has the figures.
 
 ## Order, case by case
