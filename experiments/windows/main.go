@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"time"
 
 	"laneway/internal/sim/bottleneck"
 	"laneway/internal/window"
@@ -27,6 +28,7 @@ func main() {
 	first := flag.Uint64("seed", 1, "the first seed")
 	seeds := flag.Uint64("seeds", 5, "how many seeds each case runs")
 	drawn := flag.Uint64("drawn", 200, "how many drawn links to run")
+	rough := flag.Uint64("rough", 100, "how many drawn links with much loss or jitter to run")
 	flag.Parse()
 	wanted, err := regexp.Compile(*pattern)
 	design := designs[*name]
@@ -39,13 +41,16 @@ func main() {
 		log.Fatal("-seeds must be at least 1")
 	}
 	fmt.Println("Means, and the worst in brackets. Shares are in percent of an equal one.")
-	for _, c := range slices.Concat(bottleneck.Alone, bottleneck.Shared, bottleneck.BesideBBR) {
+	for _, c := range slices.Concat(bottleneck.Alone, bottleneck.Rough, bottleneck.Crowds, bottleneck.Shared, bottleneck.BesideBBR) {
 		if wanted.MatchString(c.Name) {
 			report(&c, design, *first, *seeds)
 		}
 	}
 	if *drawn > 0 {
-		reportDrawn(design, *first, *drawn)
+		reportDrawn(bottleneck.Draw, design, *first, *drawn)
+	}
+	if *rough > 0 {
+		reportDrawn(bottleneck.DrawRough, design, *first, *rough)
 	}
 }
 
@@ -55,20 +60,22 @@ func report(c *bottleneck.Case, design func() bottleneck.Controller, first, seed
 		used, ours, least = append(used, o.Used), append(ours, o.Ours), append(least, o.Least)
 		others, dropped, wait = append(others, o.Others), append(dropped, o.Dropped), append(wait, o.Wait.Seconds()*1000)
 	}
-	fmt.Printf("%-15s used %3.0f (%3.0f) dropped %5.2f queue %4.1f ms", c.Name, mean(used), slices.Min(used), mean(dropped), mean(wait))
+	fmt.Printf("%-18s used %3.0f (%3.0f) dropped %5.2f queue %4.1f ms", c.Name, mean(used), slices.Min(used), mean(dropped), mean(wait))
 	if c.Ours+c.Others > 0 {
 		fmt.Printf(" ours %3.0f (%3.0f) others %3.0f (%3.0f)", mean(ours), slices.Min(least), mean(others), slices.Min(others))
 	}
 	fmt.Println()
 }
 
-func reportDrawn(design func() bottleneck.Controller, first, count uint64) {
+func reportDrawn(draw func(uint64) bottleneck.Case, design func() bottleneck.Controller, first, count uint64) {
 	var used, dropped []float64
-	for i, o := range sideBySide(count, func(i uint64) bottleneck.Outcome { return new(bottleneck.Draw(first+i)).Run(design, first+i) }) {
-		c := bottleneck.Draw(first + uint64(i))
+	for i, o := range sideBySide(count, func(i uint64) bottleneck.Outcome { return new(draw(first+i)).Run(design, first+i) }) {
+		c := draw(first + uint64(i))
+		o.Used /= 1 - c.Loss
 		used, dropped = append(used, o.Used), append(dropped, o.Dropped)
 		if o.Used < 80 {
-			fmt.Printf("%s used %.0f: %d on %v\n", c.Name, o.Used, c.Ours, c.Link)
+			fmt.Printf("%s used %.0f: %d on %.0f Mbit/s, round trip %v, queue %v, policer %t, loss %.2f%%, jitter %v, cross %.2f\n", c.Name, o.Used, max(c.Ours, 1),
+				c.Mbit, c.RTT.Round(time.Millisecond), c.Queue.Round(time.Millisecond), c.Policer, 100*c.Loss, c.Jitter.Round(time.Millisecond), c.Cross)
 		}
 	}
 	slices.Sort(used)

@@ -52,7 +52,8 @@ func (f *failover) check(l *lane, now mono.Time) {
 		return sameQueue && l.loss() < min(4*other.loss(), path.FairLoss+maxCrowdLoss)
 	}
 	mishap := now < f.demand.crowdedUntil && l.lostATrainOrTwo()
-	if l.load.Bulk > 1 && slices.ContainsFunc(f.lanes, explains) { // so there are more transfers than lanes
+	crowded := l.load.Bulk > 1 && slices.ContainsFunc(f.lanes, explains) // so there are more transfers than lanes
+	if crowded || f.repairsCommonLoss(l) {
 		p.Excuse(now)
 	} else if l.dropped && l.loss() > tolerance && !mishap && now >= l.suspicions.At && !p.LossSuspected() && !slices.ContainsFunc(f.lanes, lossier) {
 		l.suspicions.Forgive(slowInterval, now)
@@ -344,4 +345,21 @@ func (f *failover) formerPaths(n int) (paths []*path.Path) {
 		}
 	}
 	return paths
+}
+
+// repairsCommonLoss reports whether a lane's window has found its path's own loss, and the other lanes with transfers lose
+// about as much. A search would then find only a path that was lucky, which may well be another lane's.
+func (f *failover) repairsCommonLoss(l *lane) bool {
+	if l.loss() >= 2*l.ownLoss {
+		return false
+	}
+	others, alike := 0, 0
+	for _, other := range f.lanes {
+		if other != l && other.load.Bulk > 0 {
+			if others++; other.loss() > l.loss()/2 {
+				alike++
+			}
+		}
+	}
+	return 2*alike > others
 }

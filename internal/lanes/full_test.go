@@ -44,7 +44,7 @@ func TestASlowPathThatAWindowFillsIsFullAtBothEnds(t *testing.T) {
 	})
 }
 
-func TestALossyPathWithRoomIsNotFull(t *testing.T) {
+func TestALossyPathDoesNotShowAsFull(t *testing.T) {
 	eachSeed(t, 8, sim.Link{Delay: 20 * ms, Rate: 100e6, Queue: 20 * ms, Loss: 0.08}, func(s scene) {
 		if n := s.readings(1, s.sendsOnAFullLane); n > 5 {
 			s.Errorf("it is full in %d readings of 100", n)
@@ -58,7 +58,7 @@ func TestALossyPathWithJitterIsNotFull(t *testing.T) {
 		if n := s.readings(1, s.sendsOnAFullLane); n > 5 {
 			symptom = fmt.Errorf("it is full in %d readings of 100", n)
 		}
-		knownbug.Always(s, "jitter-passes-for-a-full-path", symptom)
+		knownbug.Sometimes(s, "jitter-passes-for-a-full-path", symptom)
 	})
 }
 

@@ -95,6 +95,8 @@ type legState struct {
 	suspicions path.Backoff
 	// proofProbes counts those of a path.ProofRun that have been sent.
 	proofProbes int
+	// ownLoss is the share that its window has shown the path to lose at any rate. It is 0 with no transfer.
+	ownLoss float64
 	// lastLeg is set while the leg before this one has tails that no report has covered.
 	lastLeg *lastLeg
 }
@@ -116,8 +118,9 @@ func (l *lane) isQueued(now mono.Time) bool { return now.Sub(l.queued) < 2*slowI
 func (l *lane) isFull(now mono.Time) bool   { return now.Sub(l.full) < slowInterval }
 
 // showsFull is for status. A slow lane has too few probes to show the short queue that its window keeps, but the window measures that itself.
+// A full lane's loss is not reported, so one whose window fills a path in spite of its own loss does not show as full.
 func (l *lane) showsFull(now mono.Time) bool {
-	return l.isQueued(now) || l.isHeld() && now.Sub(l.sampled) < slowInterval
+	return l.ownLoss == 0 && (l.isQueued(now) || l.isHeld() && now.Sub(l.sampled) < slowInterval)
 }
 
 func (l *lane) isHeld() bool { return l.heldShare > usuallyHeld }
@@ -334,9 +337,12 @@ func (l *lane) sampleWindow(span time.Duration, now mono.Time) {
 	gain := path.Gain(span, slowInterval)
 	l.heldShare *= 1 - gain
 	if l.load.Bulk == 0 {
+		l.ownLoss = 0
 		return
 	}
-	if window := l.Window(); window.Active(now) && window.Queued() {
+	window := l.Window()
+	l.ownLoss = window.OwnLoss()
+	if window.Active(now) && window.Queued() {
 		l.heldShare += gain
 	}
 }

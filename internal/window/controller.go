@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"time"
 
+	"laneway/internal/judge"
 	"laneway/internal/mono"
 )
 
@@ -71,6 +72,7 @@ type Controller struct {
 
 	delays     delays
 	background background
+	trial      trial
 	policer    policer
 	bursts     dispersion
 	round      round
@@ -98,7 +100,7 @@ func (c *Controller) Active(now mono.Time) bool {
 }
 
 // Queued reports whether a queue on the path is what has just held the leg back.
-func (c *Controller) Queued() bool { return c.full && c.queue.standing >= noise }
+func (c *Controller) Queued() bool { return c.full && c.queue.Verdict(noise) == judge.Standing }
 
 // SetConnections says how many TCP connections the leg stands for, which sets its share of a contested path.
 // Less than one marks a connection that has other legs too. A path that nobody contests is filled all the same.
@@ -128,16 +130,19 @@ func (c *Controller) Update(f Feedback, now mono.Time) {
 	}
 	if c.state == unmeasured {
 		if f.Sent != 0 {
-			c.state, c.size, c.queue.floor = starting, c.allowed()+float64(f.Acked), unknown
+			c.state, c.size = starting, c.allowed()+float64(f.Acked)
 			c.beginRound(f, now)
 		}
 		return
 	}
 	queue := max(0, c.delays.queue-c.timeFor(f.Behind))
-	c.queue.add(queue, fell)
+	if f.Sent != 0 {
+		c.queue.Shift(fell)
+		c.queue.Add(c.delays.queue, c.delays.queue-queue)
+	}
 	// A full queue drops when it is at its longest, so what is lost between two short samples has another cause.
 	c.round.add(f, queue, c.delays.queue, max(before, c.delays.queue) <= c.calm())
-	if c.state == starting {
+	if c.state == starting && c.trial.phase != growing {
 		c.start(f, queue)
 	}
 	if f.Sent >= c.round.began && now.Sub(c.round.began) >= minSpan {
@@ -152,7 +157,7 @@ func (c *Controller) beginRound(f Feedback, now mono.Time) {
 
 // calm returns the longest queue that is too short to be dropping.
 func (c *Controller) calm() time.Duration {
-	return min(max(c.delays.usual, c.policer.depth*3/4, min(c.queue.floor.value(), target)+target/2), 3*target)
+	return max(min(max(c.delays.usual, c.policer.depth*3/4, min(c.queue.Floor(), target)+target/2), 3*target), c.queue.Ceiling()-target)
 }
 
 // span returns the seconds that a window lasts, with a standing queue on the path.
@@ -163,13 +168,13 @@ func (c *Controller) span(queue time.Duration) float64 {
 func (c *Controller) endRound(now mono.Time) {
 	r := &c.round
 	rate := r.rate(now)
-	carried := max(rate, c.last) // so that a moment's stall costs nothing
-	c.queue.endRound(r)
+	carried := max(rate, c.last) / (1 - c.OwnLoss()) // so that a moment's stall costs nothing
+	c.queue.endRound(r, rate)
 	c.last, c.peak = rate, max(c.peak, rate)
 	c.policer.acked += r.acked
 	c.rate += (rate - c.rate) / 4
 	c.best, c.wary, c.held = max(c.best, c.rate), max(0, c.wary-1), max(0, c.held-1)
-	used := max(float64(r.peak), rate*c.span(c.queue.standing))
+	used := max(float64(r.peak), rate*c.span(c.queue.Length()))
 
 	c.full = r.backlogged && used > c.size/2
 	c.weighRound()
@@ -177,6 +182,7 @@ func (c *Controller) endRound(now mono.Time) {
 	switch {
 	case c.rerouted(rate, now.Sub(r.began)):
 		c.takeLongerRoute(carried)
+	case c.tryLoss(used, now):
 	case r.began == c.recovery:
 	case c.overflowed():
 		c.backOff(carried, used)
@@ -190,7 +196,7 @@ func (c *Controller) endRound(now mono.Time) {
 			c.keepUp(used, now.Sub(r.began))
 		}
 	}
-	if c.state == transparent || c.starved() {
+	if c.trial.phase != growing && (c.state == transparent || c.starved()) {
 		c.state = transparent
 		c.standAside(carried, now.Sub(r.began))
 	}
@@ -208,13 +214,13 @@ func (c *Controller) beginEpoch(now mono.Time) {
 	number, othersQueue := now/mono.Time(epoch), c.state == competing && c.queue.fell >= 2*target
 	if !othersQueue || number%longMemory == 0 {
 		c.delays.age()
-		c.queue.floor.age()
+		c.queue.Age()
 	}
 	c.overflowing = max(0, c.overflowing-1)
 	if othersQueue && number%retestEpochs != 0 {
 		return
 	}
-	c.queue.opening, c.queue.fell = c.queue.standing, 0
+	c.queue.opening, c.queue.fell = c.queue.Length(), 0
 	switch c.state {
 	case unmeasured, starting, transparent:
 		return
@@ -251,6 +257,7 @@ func (c *Controller) Inherit(from *Controller, samePath bool, _ mono.Time) {
 	switch {
 	case samePath:
 		*c = *from
+		return
 	case from.state == starting && from.recovery == 0: // nothing has held the flow back, and a wait now would end its slow start
 		c.size, c.delays.bare = from.size, from.delays.bare
 	default:
@@ -258,4 +265,5 @@ func (c *Controller) Inherit(from *Controller, samePath bool, _ mono.Time) {
 		first := min(max(from.allowed(), initialWindow/16), initialWindow) // a flow from a slow path may well find another
 		c.size, c.delays.bare = max(from.rate*from.span(0)/2, first), from.delays.bare
 	}
+	c.background.accept(from.background.own) // paths to one peer mostly share their lossy link, and a review ends it if they do not
 }

@@ -39,6 +39,49 @@ func TestAPathIsFilledWithoutFloodingIt(t *testing.T) {
 	}
 }
 
+func TestJitterIsNoQueue(t *testing.T) {
+	for _, jitter := range []time.Duration{10 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond} {
+		c := bottleneck.Case{Link: bottleneck.Link{Mbit: 100, RTT: 30 * time.Millisecond, Queue: 100 * time.Millisecond, Jitter: jitter}}
+		for seed := range uint64(5) {
+			if o := c.Run(controller, seed); o.Used < 90 {
+				t.Errorf("with %v of jitter, seed %d got %+v", jitter, seed, o)
+			}
+		}
+	}
+}
+
+func TestAPathsOwnLossIsIgnored(t *testing.T) {
+	for _, c := range bottleneck.Rough {
+		if c.Loss == 0 {
+			continue
+		}
+		t.Run(c.Name, func(t *testing.T) {
+			t.Parallel()
+			c.Length = 12*time.Second + 80*c.RTT
+			if o := c.Run(controller, 1); o.Used < 80*(1-c.Loss) || o.Dropped > 6 {
+				t.Errorf("got %+v", o)
+			}
+		})
+	}
+}
+
+// No one leg's rate changes what a crowd loses. Legs that took that loss for the path's lost up to half, and left TCP a seventh of its share.
+func TestACrowdsOverflowDoesNotPassForThePathsLoss(t *testing.T) {
+	for _, c := range bottleneck.Crowds {
+		t.Run(c.Name, func(t *testing.T) {
+			t.Parallel()
+			others := 70.0
+			if c.Policer && c.Ours > c.Others { // TCP's bursts meet more of the drops there, with or without trials
+				others = 33
+			}
+			c.Length = 16 * time.Second
+			if o := c.Run(controller, 1); o.Dropped > 20 || o.Others < others { // a leg loses 10% here anyway, and more in its failed trials
+				t.Errorf("got %+v", o)
+			}
+		})
+	}
+}
+
 func TestALoneLegKeepsTheQueueShort(t *testing.T) {
 	c := bottleneck.Case{Link: bottleneck.Link{Mbit: 20, RTT: 20 * time.Millisecond, Queue: time.Second, Drift: 200e-6}, Length: 2 * time.Minute}
 	if o := c.Run(controller, 1); o.Wait > 5*time.Millisecond {

@@ -2,8 +2,9 @@ package window
 
 import (
 	"math"
-	"slices"
 	"time"
+
+	"laneway/internal/judge"
 )
 
 const (
@@ -14,33 +15,10 @@ const (
 	noise = 250 * time.Microsecond
 )
 
-// least is the minimum of a delay in each of the last epochs, newest first. It forgets, since routes change and clocks drift.
-type least [3]time.Duration
-
-var unknown = least{forever, forever, forever}
-
-// above records d, and returns by how much it exceeds the minimum.
-func (l *least) above(d time.Duration) time.Duration {
-	return max(0, d-l.record(d)) // a lying peer can make it wrap
-}
-
-// record returns the minimum, which may now be d.
-func (l *least) record(d time.Duration) time.Duration {
-	l[0] = min(l[0], d)
-	return l.value()
-}
-
-func (l *least) value() time.Duration { return slices.Min(l[:]) }
-
-// raise makes the minimum longer by d.
-func (l *least) raise(d time.Duration) { *l = least{l.value() + d, forever, forever} }
-
-func (l *least) age() { *l = least{forever, l[0], l[1]} }
-
 // delays estimates the round trip, and the queue on the way out.
 type delays struct {
 	smoothed, variation time.Duration
-	oneWay, roundTrip   least
+	oneWay, roundTrip   judge.Least
 	// queue is the latest sample's, and bare the smoothed round trip without it.
 	queue, bare time.Duration
 	// usual is the smoothed queue.
@@ -52,13 +30,14 @@ func (d *delays) add(s Sample) (fell time.Duration) {
 	oneWay, roundTrip := s.Arrived.Sub(s.Sent), s.RTT-s.Held
 	if d.smoothed == 0 {
 		d.smoothed, d.variation, d.bare = s.RTT, s.RTT/2, roundTrip
-		d.oneWay, d.roundTrip = least{oneWay, forever, forever}, unknown
 	}
-	fell = min(max(0, d.oneWay.value()-oneWay), s.RTT)
+	if d.oneWay.Known() {
+		fell = min(max(0, d.oneWay.Value()-oneWay), s.RTT)
+	}
 	d.variation += ((d.smoothed - s.RTT).Abs() - d.variation) / 4
 	d.smoothed += (s.RTT - d.smoothed) / 8
 	// Each can only overstate the queue: the first by the clocks' drift, and the second by a queue on the way back.
-	queue := min(d.oneWay.above(oneWay), d.roundTrip.above(roundTrip))
+	queue := max(0, min(oneWay-d.oneWay.Record(oneWay), roundTrip-d.roundTrip.Record(roundTrip))) // a lying peer can make it wrap
 	d.usual += (queue - d.usual) / 64
 	d.bare += (roundTrip - queue - d.bare) / 8
 	d.queue = queue
@@ -66,39 +45,29 @@ func (d *delays) add(s Sample) (fell time.Duration) {
 }
 
 func (d *delays) age() {
-	d.oneWay.age()
-	d.roundTrip.age()
+	d.oneWay.Age()
+	d.roundTrip.Age()
 }
 
-// pathQueue splits the queue that samples meet into what stands, and what comes and goes with jitter, bursts and pauses.
+// pathQueue is the queue on the way out, and what the leg has learnt by filling it and yielding to it.
 type pathQueue struct {
-	latest, standing, ripple time.Duration
+	judge.Queue
+	// ripple is the part of the mean delay that does not stand: what comes and goes with jitter, bursts and pauses.
+	ripple time.Duration
 	// depth is how long it was when it last overflowed.
 	depth time.Duration
+	// deepest is the longest mean delay of a round, so the queue has room for that much.
+	deepest time.Duration
 	// draining says that the standing queue has just become much shorter.
 	draining bool
-	// scatter is how far one sample usually is from the last.
-	scatter time.Duration
 	// fell is the most that the standing queue has been below opening, its length as the epoch began.
 	opening, fell time.Duration
-	// floor is of each round's mean. Where jitter keeps the order, a busy path holds every datagram longer than an idle one does.
-	floor least
 }
 
-// add takes a sample's queue, above a least delay that has just fallen by so much.
-func (q *pathQueue) add(queue, fell time.Duration) {
-	q.scatter += ((queue - q.latest).Abs() - q.scatter) / 8
-	q.latest += (queue - q.latest) / 2
-	for i := range q.floor {
-		q.floor[i] += min(fell, forever-q.floor[i])
-	}
-}
-
-func (q *pathQueue) endRound(r *round) {
-	mean := r.mean()
-	margin := 2 * q.scatter / time.Duration(r.samples) // the mean of a few samples may be low by luck
-	standing := max(0, r.shortest-q.floor.record(mean+margin))
-	q.standing, q.draining = standing, standing < q.standing*7/8
-	q.fell = max(q.fell, q.opening-q.standing)
-	q.ripple += (mean - q.standing - q.ripple) / 4
+func (q *pathQueue) endRound(r *round, rate float64) {
+	before := q.Length()
+	q.EndRound(rate)
+	q.deepest = max(q.deepest, r.mean())
+	q.ripple += (r.mean() - q.Length() - q.ripple) / 4
+	q.draining, q.fell = q.Length() < before*7/8, max(q.fell, q.opening-q.Length())
 }

@@ -11,7 +11,7 @@ func (c *Controller) Save() handover.Pace {
 	if c.size == 0 {
 		return handover.Pace{}
 	}
-	return handover.Pace{Rate: max(c.rate, min(c.size, c.allowed())/c.span(c.queue.latest)), RTT: c.delays.bare}
+	return handover.Pace{Rate: max(c.rate, min(c.size, c.allowed())/c.span(c.queue.Latest())), RTT: c.delays.bare}
 }
 
 // Resume starts a new Controller at the pace that one in another process had. It measures the rest anew, as the pause has emptied the path.

@@ -23,11 +23,11 @@ func (c *Controller) overflowed() bool {
 // backOff answers an overflow in a round that carried some rate, and used so much of the window.
 func (c *Controller) backOff(carried, used float64) {
 	r := &c.round
-	c.queue.depth, c.overflowing = r.longest-c.queue.floor.value(), overflowEpochs
+	c.queue.depth, c.overflowing = r.longest-c.queue.Floor(), overflowEpochs
 	c.growth, c.cliff = c.leastGrowth(), max(carried, c.rate)
 	proved := c.background.exceededBy(r.total)
 	if proved {
-		c.policer.queues = r.mean()-c.queue.floor.value() > 2*noise
+		c.policer.queues = r.mean()-c.queue.Floor() > 2*noise
 	}
 	if c.state > competing || c.state == competing && c.size <= c.fair.size {
 		c.cutAsTCP()
@@ -46,7 +46,7 @@ func (c *Controller) backOff(carried, used float64) {
 	}
 	if c.state == starting {
 		c.state, c.fair = steady, newCubic(c.size)
-		if c.queue.standing < noise && r.longest > target/2 { // a burst may have overflowed a path that is far from full
+		if c.queue.Length() < noise && r.longest > target/2 { // a burst may have overflowed a path that is far from full
 			c.growth, c.cliff = maxGrowth/2, 0
 		}
 		return

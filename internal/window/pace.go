@@ -46,7 +46,7 @@ func (c *Controller) pace() float64 {
 	if c.state == starting && c.bursts.rate() > 0 { // a burst may as well wait here as in the bottleneck's queue
 		return c.bursts.rate() * 9 / 8
 	}
-	return c.allowed() / c.span(c.queue.latest-c.queue.ripple)
+	return c.allowed() / c.span(c.queue.Latest()-c.queue.ripple)
 }
 
 // Window returns how much may be in flight. It has slack for late acknowledgements, so that the pace is usually the limit.
@@ -68,6 +68,9 @@ func (c *Controller) allowed() float64 {
 
 // lead returns how far sending may be ahead of its pace. More means fewer wake-ups, but a short queue has no room for it.
 func (c *Controller) lead() time.Duration {
+	if c.trial.phase == growing {
+		return max(lateness, c.timeFor(trialBurst))
+	}
 	if c.overflowing > 0 && (c.state != policed || c.policer.depth > target/2) {
 		return lateness / 4
 	}

@@ -56,7 +56,7 @@ func (c *Controller) becomePoliced() {
 	c.state, c.policer.depth, c.held = policed, c.round.longest, 0
 	plateau := c.size
 	// With no queue at all, an epoch's test has taken what others gave up at their last cut. To keep it all would crowd them out.
-	if c.policer.depth-c.queue.floor.value() < target/2 && plateau < 2*c.fair.size && !c.background.hides(plateau) {
+	if c.policer.depth-c.queue.Floor() < target/2 && plateau < 2*c.fair.size && !c.background.hides(plateau) {
 		plateau = min(plateau, max(c.fair.size, c.fair.plateau))
 	}
 	c.fair = cutCubic(plateau, gentleBeta)

@@ -58,6 +58,8 @@ func (q *Queue) Signals(c *Controller, waited time.Duration, size, behind int, n
 	allowed := queueTarget + rtt
 	if behind < superPacket {
 		allowed = turnTarget + rtt
+	} else if c.OwnLoss() > 0 { // TCP's window must also cover the wait for a repair, and for the repair of that
+		allowed += 2 * rtt
 	} else if !c.needsSlack() {
 		// A short path's own queue is nearly enough, and a packet that waits little is sealed from the cache.
 		allowed = min(allowed, shortTarget+3*max(0, rtt-minSpan))

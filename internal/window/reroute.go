@@ -37,8 +37,8 @@ func (c *Controller) rerouted(rate float64, took time.Duration) bool {
 	if f.rounds == 0 {
 		l.before = c.background
 	}
-	l.total = tally{l.total.all + r.total.all, l.total.lost + r.total.lost, l.total.runs + r.total.runs}
-	margin := noise + c.queue.scatter/2
+	l.total = l.total.plus(r.total)
+	margin := noise + c.queue.Scatter()/2
 	// A round that was late by chance, just before the route changed, has left too low a floor.
 	if f.rounds == 0 || r.quickest < f.delay-margin || f.missed >= f.rounds*levelRounds {
 		*f = floor{delay: r.quickest, slowest: rate}
@@ -55,10 +55,11 @@ func (c *Controller) rerouted(rate float64, took time.Duration) bool {
 // takeLongerRoute undoes what was concluded from taking distance for a queue.
 func (c *Controller) takeLongerRoute(carried float64) {
 	added := c.level.floor.delay
-	c.delays.oneWay.raise(added)
-	c.delays.roundTrip.raise(added)
+	c.delays.oneWay.Set(c.delays.oneWay.Value() + added)
+	c.delays.roundTrip.Set(c.delays.roundTrip.Value() + added)
 	c.delays.bare, c.delays.usual = c.delays.bare+added, 0
-	c.queue.latest, c.queue.standing, c.queue.opening, c.queue.fell = 0, 0, 0, 0
+	c.queue.Excuse()
+	c.queue.opening, c.queue.fell = 0, 0
 	c.background, c.level = c.level.before, level{}
 	c.state, c.size, c.growth = steady, carried*c.span(0), maxGrowth/2
 	c.fair, c.squeezed, c.wary, c.held, c.overflowing = newCubic(c.size), 0, 0, 0, 0

@@ -20,7 +20,9 @@ type saturation struct {
 }
 
 // Saturated reports whether the path has shown that it can carry no more: it has overflowed, or the window has long been the limit without growing.
-func (c *Controller) Saturated() bool { return c.overflowing > 0 || c.saturation.evidence >= proof }
+func (c *Controller) Saturated() bool {
+	return (c.overflowing > 0 || c.saturation.evidence >= proof) && !c.suspectsOwnLoss()
+}
 
 // weighRound follows each round.
 func (c *Controller) weighRound() {
@@ -28,7 +30,7 @@ func (c *Controller) weighRound() {
 	switch {
 	case !c.full || c.size > s.height*(1+2*heightFade):
 		sign = roomSign
-	case c.queue.standing >= 2*(target+c.timeFor(int(c.extra()))):
+	case c.queue.Length() >= 2*(target+c.timeFor(int(c.extra()))):
 		sign = distantSign
 	case c.Queued():
 		sign = queuedSign

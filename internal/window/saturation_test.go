@@ -11,7 +11,7 @@ func TestAWindowThatIsTheLimitAndDoesNotGrowHasSaturatedItsPath(t *testing.T) {
 		c := onLongPath(steady, 0)
 		c.full = true
 		for round := range 20 {
-			c.queue.standing = time.Duration(round%3/2) * time.Millisecond
+			c.meet(time.Duration(round%3/2) * time.Millisecond)
 			c.size *= growth
 			c.weighRound()
 		}

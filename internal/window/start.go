@@ -30,7 +30,7 @@ func (d *dispersion) rate() float64 {
 // start takes feedback in the starting state, whose sample met a queue. The window doubles each round trip, up to what fills the bottleneck.
 func (c *Controller) start(f Feedback, queue time.Duration) {
 	if f.Sent != 0 {
-		c.bursts.add(f, c.delays.queue-2*c.queue.scatter)
+		c.bursts.add(f, c.delays.queue-2*c.queue.Scatter())
 	}
 	if timed := c.bursts.rate(); timed > 0 && timed < c.rate { // the path has carried more, so that was a pause
 		c.bursts = dispersion{}

@@ -5,9 +5,12 @@ import (
 	"time"
 )
 
+// longSpan is a round trip from which shares are slow to even out.
+const longSpan = 40 * time.Millisecond
+
 // steer sets the window after a round in which it was the limit, and nothing overflowed.
 func (c *Controller) steer(carried, used float64, took time.Duration) {
-	queue := c.queue.standing
+	queue := c.queue.Length()
 	rtt := max(c.delays.smoothed, noise)
 	took = min(took, 2*max(c.delays.smoothed, minSpan)) // a pause earns nothing
 	switch c.state {
@@ -49,14 +52,14 @@ func (c *Controller) steer(carried, used float64, took time.Duration) {
 
 // contested reports whether the queue is one that legs like this one would not keep by themselves.
 func (c *Controller) contested() bool {
-	return c.queue.standing >= 2*target || c.queue.standing >= noise && c.overflowing > 0
+	return c.queue.Length() >= 2*target || c.queue.Length() >= noise && c.overflowing > 0
 }
 
 // matchTCP grows the window that the leg may compete with.
 func (c *Controller) matchTCP(took, rtt time.Duration) {
 	switch {
 	case c.size > 2*c.fair.size:
-	case c.queue.standing < 2*target && (c.overflowing == 0 || c.state == steady): // only legs like this one hold so short a queue
+	case c.queue.Length() < 2*target && (c.overflowing == 0 || c.state == steady): // only legs like this one hold so short a queue
 	case !c.policer.everOverflowed():
 		size := c.fair.size * (1 + firstGrowth*float64(took)/float64(max(rtt, minSpan/4)))
 		c.fair = newCubic(size)
@@ -92,7 +95,14 @@ func (c *Controller) keepUp(used float64, took time.Duration) {
 func (c *Controller) leastGrowth() float64 { return min(minGrowth, noise.Seconds()/c.span(0)) }
 
 // extra returns what the leg queues beyond its share of the target. For a small one it is relatively more, so that shares even out.
-func (c *Controller) extra() float64 { return math.Sqrt(c.weight()*c.size*Datagram) / 4 }
+// On a long path that takes many seconds, so there a small one has more still, unless TCP may be sharing a queue that overflows.
+func (c *Controller) extra() float64 {
+	extra := math.Sqrt(c.weight()*c.size*Datagram) / 4
+	if c.overflowing == 0 {
+		extra = max(extra, 2.5*Datagram*min(1, 2*c.span(0)/longSpan.Seconds()-1))
+	}
+	return extra
+}
 
 // followDelay moves the window toward the one that holds the queue at the target, after a round that used so much of it.
 func (c *Controller) followDelay(carried, used float64) {
@@ -103,12 +113,12 @@ func (c *Controller) followDelay(carried, used float64) {
 		step = extra
 	}
 	switch fits := carried*c.span(target) + extra; {
-	case q.standing < target && q.latest > target+q.ripple: // it may have begun to stand
+	case q.Length() < target && q.Latest() > max(target+q.ripple, q.Ceiling()): // it may have begun to stand
 		c.size = max(c.size+step, min(fits, c.size*(1+least)))
-	case q.standing < noise:
+	case q.Length() < noise:
 		c.size = max(unhindered+step, min(fits, c.size*(1+maxGrowth)))
 		c.growth = min(c.growth*1.5, maxGrowth)
-	case q.standing < target:
+	case q.Length() < target:
 		c.size, c.growth = max(c.size+step, (c.size+fits)/2), least
 	default:
 		c.size, c.growth = max(c.size*c.leastKept(), min(c.size+4*extra, fits)), least // with less, a noisy rate would wear a small window down
@@ -121,10 +131,10 @@ func (c *Controller) followDelay(carried, used float64) {
 // leastKept returns the share of the window that a standing queue leaves, however little the round carried.
 // A delay under the target may be a busy host's, and the round's rate only what TCP had to send.
 func (c *Controller) leastKept() float64 {
-	if c.shortQueue() || max(c.queue.standing, c.queue.latest) >= target {
+	if c.shortQueue() || max(c.queue.Length(), c.queue.Latest()) >= target {
 		return 0.5
 	}
-	return c.span(c.target()) / c.span(c.queue.standing)
+	return c.span(c.target()) / c.span(c.queue.Length())
 }
 
 // growthLimit returns the most that the window may be in the next round. Growth shows in the delay two rounds

@@ -11,8 +11,17 @@ import (
 func onLongPath(s state, standing time.Duration) *Controller {
 	c := &Controller{state: s, size: 360 * Datagram, fair: newCubic(360 * Datagram), rate: 12e6}
 	c.delays.bare, c.delays.smoothed = 40*time.Millisecond, 40*time.Millisecond+standing
-	c.queue.standing, c.queue.latest = standing, standing
+	c.meet(0)
+	c.meet(standing)
 	return c
+}
+
+// meet has the leg's judge see a round in which every datagram met one queue.
+func (c *Controller) meet(queue time.Duration) {
+	for range 64 {
+		c.queue.Add(queue, 0)
+	}
+	c.queue.EndRound(0)
 }
 
 func TestASlightDelayInARoundWithLittleToSendKeepsTheWindow(t *testing.T) {

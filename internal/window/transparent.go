@@ -20,7 +20,7 @@ func (c *Controller) starved() bool {
 
 // standAside follows a round in the transparent state. The window only smooths the connections' bursts.
 func (c *Controller) standAside(carried float64, took time.Duration) {
-	c.size = max(c.fair.size, (1+maxGrowth)*max(carried, c.rate)*c.span(target+c.queue.standing))
+	c.size = max(c.fair.size, (1+maxGrowth)*max(carried, c.rate)*c.span(target+c.queue.Length()))
 	if c.fair.grow(took, c.delays.smoothed, policedGrowth, 1); c.fair.size > 2*crowded {
 		c.state, c.best, c.wary = steady, c.rate, policedRounds
 	}

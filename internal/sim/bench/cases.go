@@ -56,7 +56,7 @@ var (
 )
 
 // Cases lists every case.
-var Cases = slices.Concat(pairCases, farmCases(), connectionCases())
+var Cases = slices.Concat(pairCases, farmCases(), connectionCases(), roughCases())
 
 var pairCases = []Case{
 	{"clean", "8 transfers on 8 x 100 Mbit/s, round trip 0.2 ms", Figure{}, fixed(Scenario{Paths: equal(8, 100, ms/5, 5*ms), Transfers: 8})},

@@ -51,6 +51,41 @@ var Alone = []Case{
 	{Name: "crowd", Link: Link{Mbit: 100, RTT: 5 * ms, Queue: 20 * ms}, Ours: 64},
 }
 
+// Rough has the cases in which much of the loss or delay is the path's own.
+var Rough = []Case{
+	{Name: "jitter10", Link: Link{Mbit: 100, RTT: 30 * ms, Queue: 100 * ms, Jitter: 10 * ms}},
+	{Name: "jitter20", Link: Link{Mbit: 100, RTT: 30 * ms, Queue: 100 * ms, Jitter: 20 * ms}},
+	{Name: "jitter40", Link: Link{Mbit: 100, RTT: 30 * ms, Queue: 100 * ms, Jitter: 40 * ms}},
+	{Name: "jitter20-fast", Link: Link{Mbit: 600, RTT: 30 * ms, Queue: 50 * ms, Jitter: 20 * ms}, Length: 12 * time.Second},
+	{Name: "jitter20-slow", Link: Link{Mbit: 10, RTT: 30 * ms, Queue: 50 * ms, Jitter: 20 * ms}},
+	{Name: "jitter20-short", Link: Link{Mbit: 100, RTT: 30 * ms, Queue: 10 * ms, Jitter: 20 * ms}},
+	{Name: "jitter20-loss", Link: Link{Mbit: 100, RTT: 30 * ms, Queue: 50 * ms, Jitter: 20 * ms, Loss: 0.05}},
+	{Name: "lose3", Link: Link{Mbit: 50, RTT: 20 * ms, Queue: 20 * ms, Loss: 0.03}},
+	{Name: "lose5", Link: Link{Mbit: 50, RTT: 20 * ms, Queue: 20 * ms, Loss: 0.05}},
+	{Name: "lose10", Link: Link{Mbit: 50, RTT: 20 * ms, Queue: 20 * ms, Loss: 0.1}},
+	{Name: "lose5-far", Link: Link{Mbit: 200, RTT: 80 * ms, Queue: 20 * ms, Loss: 0.05}},
+	{Name: "lose10-farther", Link: Link{Mbit: 100, RTT: 200 * ms, Queue: 20 * ms, Loss: 0.1}},
+	{Name: "lose10-near", Link: Link{Mbit: 500, RTT: ms, Queue: 10 * ms, Loss: 0.1}},
+	{Name: "lose10-runs", Link: Link{Mbit: 100, RTT: 20 * ms, Queue: 20 * ms, Loss: 0.1, LossRun: 4}},
+	{Name: "lose10-batches", Link: Link{Mbit: 200, RTT: 20 * ms, Queue: 20 * ms, Loss: 0.1, Whole: true}},
+	{Name: "lose5-policer", Link: Link{Mbit: 100, RTT: 20 * ms, Queue: 20 * ms, Loss: 0.05, Policer: true}},
+	{Name: "lose5-shallow", Link: Link{Mbit: 100, RTT: 20 * ms, Queue: 2 * ms, Loss: 0.05}},
+	{Name: "lose5-eight", Link: Link{Mbit: 200, RTT: 20 * ms, Queue: 20 * ms, Loss: 0.05}, Ours: 8},
+	{Name: "varying", Link: Link{Mbit: 50, RTT: 20 * ms, Queue: 20 * ms, Vary: time.Second}},
+}
+
+// Crowds has the cases in which so many share a link that no one sender's rate changes its loss.
+var Crowds = []Case{
+	{Name: "crowd/queue", Link: Link{Mbit: 100, RTT: 5 * ms, Queue: 20 * ms}, Ours: 56, Others: 8, Rival: CUBIC},
+	{Name: "crowd/shallow", Link: Link{Mbit: 100, RTT: 20 * ms, Queue: 2 * ms}, Ours: 24, Others: 8, Rival: CUBIC},
+	{Name: "crowd/policer", Link: Link{Mbit: 100, RTT: 20 * ms, Queue: 20 * ms, Policer: true}, Ours: 24, Others: 8, Rival: CUBIC},
+	{Name: "crowd/policer-few", Link: Link{Mbit: 100, RTT: 20 * ms, Queue: 20 * ms, Policer: true}, Ours: 2, Others: 30, Rival: CUBIC},
+	{Name: "crowd/late", Link: Link{Mbit: 100, RTT: 5 * ms, Queue: 20 * ms}, Ours: 4, Others: 40, Rival: CUBIC, Late: 2 * time.Second},
+	{Name: "crowd/large", Link: Link{Mbit: 500, RTT: 40 * ms, Queue: 10 * ms, Policer: true}, Ours: 180, Others: 20, Rival: CUBIC},
+	{Name: "crowd/hosts", Link: Link{Mbit: 100, RTT: 20 * ms, Queue: 20 * ms, Policer: true}, Others: 40, Length: time.Minute},
+	{Name: "crowd/hosts-queue", Link: Link{Mbit: 100, RTT: 10 * ms, Queue: 10 * ms}, Others: 40, Length: time.Minute},
+}
+
 // Shared has the cases with other hosts' CUBIC, or their Laneway.
 var Shared = shared(
 	Case{Name: "1v1", Others: 1, Rival: CUBIC},
@@ -101,4 +136,18 @@ func Draw(seed uint64) Case {
 		l.Cross, l.Spell = farm.Between(r, 0.1, 0.6), farm.Between(r, 20*ms, time.Second)
 	}
 	return Case{Name: fmt.Sprint("drawn/", seed), Link: l, Ours: max(1, r.IntN(6)-2), Length: 12 * time.Second}
+}
+
+// DrawRough returns a case with one sender on a link that the seed picks, with up to 10% of loss, 40 ms of jitter and a round trip of 200 ms.
+func DrawRough(seed uint64) Case {
+	r := rand.New(rand.NewPCG(seed, 2))
+	l := Link{Mbit: farm.Between(r, 20.0, 400), RTT: farm.Between(r, 5*ms, 200*ms), Queue: farm.Between(r, 5*ms, 100*ms), Policer: r.IntN(8) == 0}
+	kind := r.IntN(3)
+	if kind != 0 {
+		l.Loss = farm.Between(r, 0.01, 0.1)
+	}
+	if kind != 1 {
+		l.Jitter = farm.Between(r, 4*ms, 40*ms)
+	}
+	return Case{Name: fmt.Sprint("rough/", seed), Link: l}
 }

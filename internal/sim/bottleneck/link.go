@@ -42,6 +42,8 @@ type Link struct {
 	Reroute time.Duration
 	// Pause is the longest that a sender stops for. It is stopped a sixth of the time.
 	Pause time.Duration
+	// Vary, if set, is how often the rate is drawn again, from a tenth of Mbit to twice it. The queue keeps its size in bytes.
+	Vary time.Duration
 }
 
 // network is a Link in use.
@@ -54,6 +56,22 @@ type network struct {
 	crossing bool
 	losing   bool
 	owed     float64 // datagrams of cross traffic
+	// scale is the share of Mbit that the link has until varies.
+	scale  float64
+	varies mono.Time
+	// offered counts the datagrams that the link had time for.
+	offered float64
+}
+
+// step plays what happens to the link itself in a tick.
+func (n *network) step(now mono.Time) {
+	if n.Vary > 0 && now >= n.varies {
+		before := n.scale
+		n.scale, n.varies = [...]float64{0.1, 0.3, 1, 2}[n.rand.IntN(4)], now.Add(n.Vary)
+		n.free = now.Add(time.Duration(float64(max(0, n.free.Sub(now))) * before / n.scale))
+	}
+	n.offered += float64(tick) / float64(n.datagramTime())
+	n.cross(now)
 }
 
 func (n *network) upTo(d time.Duration) time.Duration {
@@ -61,13 +79,13 @@ func (n *network) upTo(d time.Duration) time.Duration {
 }
 
 func (n *network) datagramTime() time.Duration {
-	return time.Duration(window.Datagram / (n.Mbit * mbit) * float64(time.Second))
+	return time.Duration(window.Datagram / (n.scale * n.Mbit * mbit) * float64(time.Second))
 }
 
 // admit returns how long a datagram waits, unless there is no room for it.
 func (n *network) admit(now mono.Time) (time.Duration, bool) {
 	wait := max(0, n.free.Sub(now))
-	if wait > n.Queue {
+	if float64(wait)*n.scale > float64(n.Queue) {
 		return 0, false
 	}
 	n.free = now.Add(wait + n.datagramTime())

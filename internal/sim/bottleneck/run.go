@@ -33,7 +33,7 @@ type Outcome struct {
 
 // Run plays the case with a design of controller.
 func (c *Case) Run(design func() Controller, seed uint64) Outcome {
-	n := &network{Link: c.Link, rand: rand.New(rand.NewPCG(seed, 0))}
+	n := &network{Link: c.Link, scale: 1, rand: rand.New(rand.NewPCG(seed, 0))}
 	start, length, ours := mono.Start.Add(n.upTo(time.Minute)), cmp.Or(c.Length, 24*time.Second), max(c.Ours, 1)
 	n.rerouted = start.Add(length / 3)
 	senders := make([]sender, ours+c.Others)
@@ -55,7 +55,7 @@ func (c *Case) Run(design func() Controller, seed uint64) Outcome {
 	}
 	play := func(from, to time.Duration) {
 		for now := start.Add(from); now < start.Add(to); now = now.Add(tick) {
-			n.cross(now)
+			n.step(now)
 			first := n.rand.IntN(len(senders))
 			for i := range senders {
 				senders[(first+i)%len(senders)].step(now)
@@ -66,9 +66,10 @@ func (c *Case) Run(design func() Controller, seed uint64) Outcome {
 	for i := range senders {
 		senders[i].counts = counts{}
 	}
+	n.offered = 0
 	play(length/4, length)
 
-	equal := float64(length*3/4) / float64(n.datagramTime()) * (1 - c.Cross/2) / float64(len(senders)) / 100
+	equal := n.offered * (1 - c.Cross/2) / float64(len(senders)) / 100
 	us, least := sum(senders[:ours])
 	them, _ := sum(senders[ours:])
 	return Outcome{
