@@ -28,6 +28,7 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 |---|---|
 | [One model for paths](path-model.md) | The states of a path, for any kind of peer |
 | [Failover](failover.md) | How a dead path is found before TCP gives up |
+| [Copies at a failover](copies-at-a-failover.md) | UDP that a silent path has not confirmed goes again |
 | [Shared bottlenecks](shared-bottlenecks.md), [search](search.md) | Which lanes share a queue, and where flows and lanes go |
 | [The routing table](routing-table.md) | Traffic stays off the links that the operator has kept it off |
 | [NATs](nat-traversal.md), [their sessions](nat-sessions.md) | How paths are opened, and how few |

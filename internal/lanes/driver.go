@@ -135,7 +135,7 @@ func (k *driver) tick(now mono.Time) {
 		if !l.isFull(now) {
 			clean += l.recentSent * float64(slowInterval) / float64(2*l.memory())
 		}
-		if l.judgeLastLeg(now); l.tailsDue {
+		if l.judgeLastLeg(k.base(), now); l.tailsDue {
 			p := cmp.Or(l.path, k.base())
 			l.tailsDue, awaiting = l.RepeatTail(p.Route, p.RTT.PTO(), now), true
 			k.busy = k.busy || l.tailsDue

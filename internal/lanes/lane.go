@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"cmp"
 	"time"
 
 	"laneway/internal/mono"
@@ -97,7 +98,7 @@ type legState struct {
 	proofProbes int
 	// ownLoss is the share that its window has shown the path to lose at any rate. It is 0 with no transfer.
 	ownLoss float64
-	// lastLeg is set while the leg before this one has tails that no report has covered.
+	// lastLeg is set while the leg before this one has tails or UDP that no report has covered.
 	lastLeg *lastLeg
 }
 
@@ -105,6 +106,22 @@ type legState struct {
 type lastLeg struct {
 	due     mono.Time
 	missing uint32
+	// sent counts the lane's datagrams until then.
+	sent   uint64
+	copies plane.Copies
+}
+
+// copies returns the UDP packets that no report has covered. What a path with a queue or a loss has dropped is its flows' to cope with: copies would only add to the load.
+func (l *lane) copies(now mono.Time) plane.Copies {
+	if l.path == nil {
+		return nil
+	}
+	fault, _ := l.path.Fault()
+	silent := l.path.State(now) == path.Failed && fault == path.Silent
+	if !silent && (l.loss() > fullLoss || l.isQueued(now)) {
+		return nil
+	}
+	return l.Copies(l.Sent().Datagrams - uint64(l.acked))
 }
 
 func (l *lane) loss() float64 { return min(1, l.recentLost/max(1, l.recentSent)) }
@@ -181,11 +198,15 @@ func (l *lane) settle(n uint64) {
 // suspectTails has the tails repeated that no report has covered yet.
 func (l *lane) suspectTails() { l.tailsDue = l.SuspectTails(uint64(l.acked)) || l.tailsDue }
 
-// judgeLastLeg has that leg's tails repeated if it lost data.
-func (l *lane) judgeLastLeg(now mono.Time) {
+// judgeLastLeg has that leg's tails and UDP sent again if it lost data.
+func (l *lane) judgeLastLeg(base *path.Path, now mono.Time) {
 	if last := l.lastLeg; last != nil && now >= last.due {
 		ended := l.reached + uint32(max(0, int32(uint32(l.Sent().Before)-l.reached)))
-		l.tailsDue, l.lastLeg = l.tailsDue || int32(ended-l.count-l.presumed-last.missing) > 0, nil
+		missing, markers := int32(ended-l.count-l.presumed-last.missing), int32(l.Sent().Before-last.sent)
+		if missing > max(0, markers) { // which have left since, and may be on their way
+			last.copies.Send(cmp.Or(l.path, base).Route, now)
+		}
+		l.tailsDue, l.lastLeg = l.tailsDue || missing > 0, nil
 	}
 }
 

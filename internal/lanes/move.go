@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -28,13 +29,21 @@ const (
 func (en *env) migrate(l *lane, to *path.Path, why string, drain time.Duration, now mono.Time) {
 	// No report will cover the rest of the old leg. A host that has lost a link moves before any timeout shows that.
 	next := legState{lastLeg: l.lastLeg}
+	copies, way := l.copies(now), cmp.Or(to, en.base())
 	if l.path != nil && (!l.working(now) || l.loss() > fullLoss || why == reasonRoamed || why == reasonRerouted) {
 		l.suspectTails()
-	} else if l.outstanding() > 0 && l.SuspectTails(uint64(l.acked)) && next.lastLeg == nil {
-		next.lastLeg = &lastLeg{due: now.Add(l.path.RTT.PTO() + path.ReportInterval + en.delay.allowed()), missing: l.reached - l.count}
+	} else if l.outstanding() > 0 && (l.SuspectTails(uint64(l.acked)) || len(copies) > 0) && next.lastLeg == nil {
+		next.lastLeg = &lastLeg{
+			due: now.Add(l.path.RTT.PTO() + path.ReportInterval + en.delay.allowed()), missing: l.reached - l.count,
+			sent: l.Sent().Before + l.Sent().Datagrams, copies: copies,
+		}
 	}
 	if l.tailsDue || next.lastLeg != nil {
 		en.stir(now)
+	}
+	if l.mayHaveFailed(now) {
+		copies.Send(way.Route, now) // ahead of the flows that are about to move
+		defer copies.Send(way.Route, now)
 	}
 	if to == nil {
 		l.Retire(drain)

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lanes"
 	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/sim"
+	"laneway/internal/wire"
 )
 
 // holdUp runs for a span, and only then delivers what a has sent from some ports.
@@ -61,8 +61,76 @@ func TestPathThatIsLeftWhileItOnlyStallsLosesNothing(t *testing.T) {
 
 func TestPathThatIsLeftInALongStallLosesNothing(t *testing.T) {
 	eachSeed(t, 8, sim.Link{Delay: ms}, func(s scene) {
-		knownbug.Always(s, "moves-lose-on-starved-cores", s.stall(600*ms))
+		if err := s.stall(600 * ms); err != nil {
+			s.Error(err)
+		}
 	})
+}
+
+// No verdict comes, as the lane has already left. Only its count shows what is missing.
+func TestPathThatStallsAsItIsLeftByChoiceLosesNothing(t *testing.T) {
+	eachSeed(t, 8, sim.Link{Delay: ms}, func(s scene) {
+		s.a.RekeyPackets = 3000
+		s.start()
+		s.w.Run(second)
+		s.steady(s.a, s.b, 8, ms)
+		s.w.Run(2 * second)
+		latest, stalled, passing := map[wire.Index]uint16{}, 0, false
+		pass := func(d sim.Datagram) {
+			passing = true
+			s.w.Net.Send(d)
+			passing = false
+		}
+		s.w.Net.Tap = func(d sim.Datagram) bool {
+			h, err := wire.ParseHeader(d.Data)
+			if passing || err != nil || d.From.Addr() != s.a.Public || h.Type != wire.TypeLaneData || h.Subtype.PayloadType() == wire.PayloadCopy {
+				return true
+			}
+			latest[h.Index] = max(latest[h.Index], h.Reserved)
+			s.w.After(3*ms, func() {
+				if h.Reserved == latest[h.Index] {
+					pass(d)
+					return
+				}
+				stalled++
+				s.w.After(600*ms, func() { pass(d) })
+			})
+			return false
+		}
+		s.w.Run(6 * second)
+		if late := s.b.PlaneStats().Drops[plane.DropLate]; late > 0 || stalled < 8 {
+			s.Errorf("%d datagrams were late, of %d that stalled", late, stalled)
+		}
+	})
+}
+
+func TestPathThatDiesLosesNoUDP(t *testing.T) {
+	for _, rtt := range []time.Duration{ms, 40 * ms} {
+		eachSeed(t, 8, sim.Link{Delay: rtt / 2}, func(s scene) {
+			s.start()
+			s.w.Run(second)
+			flows := s.steady(s.a, s.b, 8, ms)
+			s.w.Run(2 * second)
+			port, dropped := s.status().Lanes[0].LocalPort, 0
+			s.w.Net.Tap = func(d sim.Datagram) bool {
+				dead := d.From.Addr() == s.a.Public && d.From.Port() == port
+				if dead {
+					dropped++
+				}
+				return !dead
+			}
+			s.w.Run(2 * second)
+			for _, f := range flows {
+				f.Stop()
+			}
+			s.w.Run(second)
+			for _, f := range flows {
+				if f.Lost() != 0 || dropped < 20 {
+					s.Errorf("a flow lost %d packets, where the path dropped %d datagrams", f.Lost(), dropped)
+				}
+			}
+		})
+	}
 }
 
 // Its last packets then come as far apart as they were sent, and not all at once as after a stall.

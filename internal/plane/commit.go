@@ -35,6 +35,7 @@ type receiver struct {
 	acks      *legAcks // nil until it has brought a chunk
 	accepted  uint32
 	spanning  *spanning // see span
+	copying   *spanning // nil until it has brought a Copy
 	fragments fragment.Table
 	opened    uint64 // the generation that the last marker named
 	listed    bool   // in holdTimers
@@ -296,6 +297,11 @@ func (in *Inbound) sequence(r *receiver, d *datagram, now mono.Time) {
 		if arrival == order.Early {
 			r.sequence.Keep(d.seq(), holdCopy(&datagram{Header: d.Header}), now)
 		}
+	case d.Type == wire.TypeLaneData && d.Subtype.PayloadType() == wire.PayloadCopy:
+		if arrival == order.Early {
+			r.sequence.Keep(d.seq(), holdCopy(&datagram{Header: d.Header}), now)
+		}
+		in.copyPart(*d, now)
 	case arrival == order.InTurn:
 		in.dispatch(d, now)
 	case arrival == order.Early:

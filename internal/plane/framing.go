@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"laneway/internal/packet"
+	"laneway/internal/recent"
 	"laneway/internal/wire"
 )
 
@@ -130,6 +132,9 @@ func (o *Outbound) sealItem(it *item, s *sender, c *sendBatch, seq uint64) uint6
 			h.Counter++
 		}
 	}
+	if it.marker == 0 && it.mayBeCopied() && !it.crossesWhole() {
+		s.recent.Omit(seq + h.Counter - start)
+	}
 	s.lane.txECN.note(c.TOS, h.Counter-start)
 	return seq + h.Counter - start
 }
@@ -137,8 +142,13 @@ func (o *Outbound) sealItem(it *item, s *sender, c *sendBatch, seq uint64) uint6
 func (o *Outbound) sealPackets(it *item, s *sender, c *sendBatch, h wire.Header) uint64 {
 	o.cutter.Reset(&it.Super, it.framing == asBare)
 	n := it.Segments()
+	keep := it.mayBeCopied() && it.crossesWhole()
 	for range n {
-		o.seal(s, c, h, o.cutter.Next())
+		b := o.cutter.Next()
+		if keep {
+			o.plane.recent.Keep(&s.recent, recent.Packet{Counter: h.Counter, Subtype: h.Subtype, ECN: c.TOS & packet.CE, Data: b}, o.now)
+		}
+		o.seal(s, c, h, b)
 		h.Counter++
 	}
 	return uint64(n)

@@ -428,7 +428,7 @@ func (o *Outbound) reserve() {
 }
 
 func (o *Outbound) send(now mono.Time) {
-	o.turns = byLength(o.turns[:0], o.items)
+	o.now, o.turns = now, byLength(o.turns[:0], o.items)
 	for i, g := range o.groups {
 		if g.batch == nil {
 			continue

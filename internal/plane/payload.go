@@ -54,7 +54,7 @@ func (in *Inbound) laneData(d *datagram, now mono.Time) {
 		default:
 			in.slice(d, now)
 		}
-	case wire.PayloadChunk, wire.PayloadAck: // streamData has taken them
+	case wire.PayloadChunk, wire.PayloadAck, wire.PayloadCopy: // these wait for no turn
 	case wire.PayloadRepeat:
 		in.repeatPart(d, now)
 	case wire.PayloadFrame:

@@ -42,6 +42,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/order"
 	"laneway/internal/packet"
+	"laneway/internal/recent"
 	"laneway/internal/replies"
 	"laneway/internal/route"
 	"laneway/internal/seal"
@@ -113,6 +114,7 @@ type Plane struct {
 	frameGuard *order.Guard
 	flowCounts flowcount.Samples
 	caps       atomic.Pointer[caps]
+	recent     recent.Log
 	pathMTUs   atomic.Pointer[map[netip.Addr]int] // see SetNarrow
 
 	newHandler func() QueryHandler // nil but on a lighthouse
@@ -165,7 +167,7 @@ func (p *Plane) NewIO() IO { return p.cfg.NewIO() }
 
 // LimitTables holds each table of packets to so many bytes, which must be several of the longest. It may be called from any goroutine.
 func (p *Plane) LimitTables(bytes int) {
-	for _, m := range []*bound.Memory{&p.memory, &p.pacers.Memory, &p.guard.Memory, &p.frameGuard.Memory, &p.streams.kept.Memory, &p.streams.held.Memory} {
+	for _, m := range []*bound.Memory{&p.memory, &p.pacers.Memory, &p.recent.Memory, &p.guard.Memory, &p.frameGuard.Memory, &p.streams.kept.Memory, &p.streams.held.Memory} {
 		m.Set(bytes)
 	}
 }
@@ -185,6 +187,7 @@ func (p *Plane) Sweep(now mono.Time) {
 	p.guard.Sweep(now)
 	p.frameGuard.Sweep(now)
 	p.early.sweep()
+	p.recent.Sweep(now)
 	p.keys.Sweep()
 	for _, q := range append(p.allChannels(), p.allIngresses()...) {
 		q.sweep(now)

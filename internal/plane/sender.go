@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/recent"
 	"laneway/internal/seal"
 	"laneway/internal/shape"
 	"laneway/internal/turn"
@@ -34,7 +35,8 @@ type sender struct {
 	next, bytes atomic.Uint64
 	window      atomic.Pointer[legWindow] // nil until it has had a stream
 
-	line turn.Line[*sendBatch]
+	line   turn.Line[*sendBatch]
+	recent recent.Leg
 }
 
 func newSender(l *Lane, s func() seal.Secret, first, limit uint64) *sender {

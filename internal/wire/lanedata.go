@@ -51,6 +51,8 @@ const (
 	PayloadAck
 	// PayloadFrame is a datagram of a relayed tunnel, or a piece of one. See FrameHeader.
 	PayloadFrame
+	// PayloadCopy is a Repeat that is delivered at once, as all that its flow may lack has been sent again before it.
+	PayloadCopy
 )
 
 // HeadLen is the length of the field that starts a PayloadHead.

@@ -1,6 +1,8 @@
 # Open: a move by choice loses packets on starved cores
 
-> **Open: packets are reordered or lost.** A path that stalls for over 150 ms, as on starved cores, loses the UDP packets that were on it as their flow moves.
+> **Open: packets are reordered or lost.** When several paths stall for over 150 ms, as on starved cores, a flow that moves can lose a few UDP packets. ICMP, fragments and very fast UDP lose all that was on the path.
+
+**Mostly fixed** by [copies at a failover](../copies-at-a-failover.md), which has what is left. The rest of this page is from before that.
 
 **Found by** chance failures of `TestOrderAcrossMoves` ([K5](../checks/intermittent-failures.md#what-is-left)).
 
@@ -37,4 +39,4 @@ It also copies every packet under a lock, and does nothing at a move by choice, 
 **A measure that failed.** The longest time by which a frame left a line late would have shown the stall itself. It read 997 ms in every run, starved or not, which is the cap on a frame's age less one path's delay. Some frame seems to have no stamp.
 
 **Test.** `TestOrderAcrossMoves` reports the loss as an expected failure, but only if the flow had a gap of over 250 ms and over a quarter of the lab's frames were late. Order is always required.
-`TestPathThatIsLeftInALongStallLosesNothing`, in `internal/lanes`, stalls a path for 600 ms, and shows the same drop of stragglers every time. Its move is a failover.
+`TestPathThatIsLeftInALongStallLosesNothing`, in `internal/lanes`, stalls a path for 600 ms, and dropped its stragglers every time. It now requires that none is.
