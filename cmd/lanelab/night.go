@@ -83,6 +83,8 @@ docs/lab.md explains the table. The exit status is 0 only if every promise was k
 	flags.IntVar(&o.Plain, "plain", 0, "endless transfers outside the tunnel, from the first site to each other")
 	flags.IntVar(&o.Rendering, "rendering", 0, "busy loops on each of the render hosts' cores")
 	flags.BoolVar(&o.RealClients, "real-clients", false, "in the first phase, also copy files with rsync, rclone and smbclient")
+	flags.StringSliceVar(&o.Span.Machines, "machines", nil, "span several machines, which listen for each other at these `HOST:PORT`s; give all the same flags and --seed")
+	flags.IntVar(&o.Span.Index, "index", 0, "this machine's place in --machines, from 0")
 	flags.BoolVar(&f.json, "json", false, "print each night as a line of JSON")
 	flags.StringVar(&f.svg, "svg", "", "draw the trunks' use and the finishing times in this `file`")
 	flags.StringVar(&o.Keep, "keep-logs", "", "save logs and the first filer's status under this `directory`")
@@ -163,6 +165,9 @@ func (f *nightFlags) resolve(cmd *cobra.Command) (o night.Options, subjects []ni
 			return o, nil, fmt.Errorf("--kill takes filer or lighthouse, not %q", name)
 		}
 		o.Killed = append(o.Killed, role)
+	}
+	if len(o.Span.Machines) > 1 && f.seed == 0 {
+		return o, nil, errors.New("--machines needs a --seed, which is the same on all")
 	}
 	if f.seeds < 1 || f.seeds > 10_000 {
 		return o, nil, errors.New("--seeds must be from 1 to 10000")

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
@@ -58,6 +59,17 @@ func NewCA(name string, curve cert.Curve) (*CA, error) {
 	}
 	ca.PEM, err = ca.cert.MarshalPEM()
 	return ca, err
+}
+
+// MarshalBinary returns the authority with its key, for another machine's lab.
+func (ca *CA) MarshalBinary() ([]byte, error) { return slices.Concat(ca.PEM, ca.key), nil }
+
+// UnmarshalBinary undoes MarshalBinary.
+func (ca *CA) UnmarshalBinary(b []byte) (err error) {
+	b = slices.Clone(b)
+	ca.cert, ca.key, err = cert.UnmarshalCertificateFromPEM(b)
+	ca.PEM = b[:len(b)-len(ca.key)]
+	return err
 }
 
 // Issue makes a fresh key and certifies it for o's Name and Networks.

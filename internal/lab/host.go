@@ -25,7 +25,9 @@ var (
 // HostOptions describes a host.
 type HostOptions struct {
 	Name string // "host" and its index, if empty
-	NAT  NAT
+	// Absent gives it only its number and addresses, since another machine's lab has it. See Lab.Uplink.
+	Absent bool
+	NAT    NAT
 	// NATTimeout, if set, is how long the NAT keeps an idle UDP session, in whole seconds.
 	NATTimeout time.Duration
 	// Beside, if set, is a host behind a NAT, whose NAT and public addresses this one shares.
@@ -91,6 +93,9 @@ func (l *Lab) numberHost(o HostOptions) *Host {
 }
 
 func (h *Host) build() error {
+	if h.options.Absent {
+		return nil
+	}
 	m, err := h.lab.newMachine()
 	if err != nil {
 		return err

@@ -74,7 +74,7 @@ func attach(d netns.Device, hook uint32, p *ebpf.Program) error {
 		qdisc := netlink.QdiscAttrs{LinkIndex: index, Parent: netlink.HANDLE_CLSACT, Handle: netlink.MakeHandle(0xffff, 0)}
 		filter := netlink.FilterAttrs{LinkIndex: index, Parent: hook, Handle: 1, Protocol: unix.ETH_P_ALL, Priority: 1}
 		return cmp.Or(
-			netlink.QdiscAdd(&netlink.GenericQdisc{QdiscAttrs: qdisc, QdiscType: "clsact"}),
+			netlink.QdiscReplace(&netlink.GenericQdisc{QdiscAttrs: qdisc, QdiscType: "clsact"}),
 			netlink.FilterAdd(&netlink.BpfFilter{FilterAttrs: filter, Fd: p.FD(), Name: "lanelab", DirectAction: true}),
 		)
 	})

@@ -116,11 +116,10 @@ func New(o Options) (*Fabric, error) {
 }
 
 func (f *Fabric) startLines() (delayLines, error) {
-	open := func(slot int) (int, error) { return newTAP(f.router, slot, f.options.MTU, f.stamp) }
 	if len(f.options.Apart) > 0 {
-		return startLineProcess(f.options, open)
+		return startLineProcess(f.options, f.newLineTAP)
 	}
-	return newLineThreads(f.options, max(2, runtime.NumCPU()/2), open), nil
+	return newLineThreads(f.options, max(2, runtime.NumCPU()/2), f.newLineTAP), nil
 }
 
 func (f *Fabric) load() (err error) {

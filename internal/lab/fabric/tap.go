@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 
-	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -18,26 +18,41 @@ func hopAddress(slot int) netip.Addr {
 	return netip.AddrFrom4([4]byte{198, 18, byte(slot % 2), byte(slot / 2)})
 }
 
-// newTAP makes the device of a slot's line, and returns its descriptor.
-func newTAP(router *netns.NS, slot, mtu int, stamp *ebpf.Program) (fd int, err error) {
-	device := netns.Device{NS: router, Name: fmt.Sprint("line", slot)}
-	err = router.Do(func() (err error) {
-		fd, err = openTAP(device.Name, lineBase+slot)
+// newLineTAP makes the device of a slot's line, and returns its descriptor.
+func (f *Fabric) newLineTAP(slot int) (int, error) {
+	device := netns.Device{NS: f.router, Name: fmt.Sprint("line", slot)}
+	return f.newTAP(device, lineBase+slot, func() error { return device.AddAddrs(hopAddress(slot)) })
+}
+
+// AttachUplink makes a device that stands for a host's first link, with no wire. Its file carries whole frames.
+func (f *Fabric) AttachUplink(host int) (netns.Device, *os.File, error) {
+	device := netns.Device{NS: f.router, Name: fmt.Sprint("uplink", host)}
+	fd, err := f.newTAP(device, portBase+host*MaxLinks, func() error { return attach(device, netlink.HANDLE_MIN_EGRESS, f.steer) })
+	if err != nil {
+		return device, nil, err
+	}
+	return device, os.NewFile(uintptr(fd), device.Name), nil
+}
+
+// newTAP makes a device in the router, and calls finish once it is up.
+func (f *Fabric) newTAP(device netns.Device, index int, finish func() error) (fd int, err error) {
+	err = f.router.Do(func() (err error) {
+		fd, err = openTAP(device.Name, index)
 		return err
 	})
 	if err != nil {
-		return 0, fmt.Errorf("make a delay line on /dev/net/tun: %w", err)
+		return 0, fmt.Errorf("make %s on /dev/net/tun: %w", device.Name, err)
 	}
 	err = device.Do(func(link netlink.Link) error {
 		root := netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT}
 		return cmp.Or(
-			netlink.LinkSetMTU(link, mtu),
+			netlink.LinkSetMTU(link, f.options.MTU),
 			netlink.LinkSetTxQLen(link, 1<<15-1),
 			netlink.QdiscReplace(&netlink.GenericQdisc{QdiscAttrs: root, QdiscType: "noqueue"}),
 		)
 	})
 	// The hash is lost on the way through, and the receiving host needs it to pick a CPU.
-	err = cmp.Or(err, takeSuperPackets(fd), device.Up(), device.AddAddrs(hopAddress(slot)), attach(device, netlink.HANDLE_MIN_INGRESS, stamp))
+	err = cmp.Or(err, takeSuperPackets(fd), device.Up(), attach(device, netlink.HANDLE_MIN_INGRESS, f.stamp), finish())
 	if err != nil {
 		return 0, errors.Join(err, unix.Close(fd))
 	}

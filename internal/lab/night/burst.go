@@ -1,8 +1,8 @@
 package night
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -10,43 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/lab/night/plan"
-	"laneway/internal/lab/traffic"
 )
-
-// record is all that was measured in one burst. Its durations count from began.
-type record struct {
-	burst         Burst
-	outage        plan.Outage
-	began         time.Time
-	workers       []*worker
-	samples       []sample // every traffic.Tick, from began until after the last worker is done
-	before, after []usage  // of every daemon
-	copies        []Copy
-}
-
-// worker is what counts as one machine among those that finish: a render host with all its jobs, or a filer with one.
-type worker struct {
-	node  *node
-	jobs  []*job
-	done  time.Duration
-	usage usage // of its daemon, until done
-}
-
-// job is a plan.Job that is being run.
-type job struct {
-	plan.Job
-	connections []*connection
-}
-
-// connection is written by its own goroutine alone.
-type connection struct {
-	session *traffic.Session
-	done    time.Duration
-	stall   time.Duration // the longest wait for a byte
-	longest time.Duration // that one file took
-	sending traffic.Sending
-	err     error
-}
 
 // event is something that begins with a burst. The burst waits for its end.
 type event func(context.Context, *record) error
@@ -54,50 +18,66 @@ type event func(context.Context, *record) error
 // burst runs some phases at once.
 func (f *farm) burst(ctx context.Context, b Burst, outage plan.Outage, events ...event) (*record, error) {
 	f.Progress(b.String())
-	r := &record{burst: b, outage: outage}
+	r := &record{burst: b, outage: outage, Ran: map[plan.Host]time.Duration{}}
 	defer r.closeSessions()
 	if err := f.assign(r); err != nil {
 		return nil, err
 	}
-	r.before = f.usages()
+	before := f.usages()
+	if err := f.crew.meet(); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, f.Patience)
 	defer cancel()
 	r.began = time.Now()
 	finished := make(chan struct{})
 	var others errgroup.Group
-	others.Go(func() error { return f.watchTrunks(r, finished) })
+	others.Go(func() error { return f.watch(r, finished) })
 	for _, e := range slices.Concat(events, []event{f.profile}) {
 		others.Go(func() error { return e(ctx, r) })
 	}
 	var timed, all sync.WaitGroup
-	for _, w := range r.workers {
-		timed.Go(func() { f.work(ctx, r, w, &all) })
+	for _, w := range r.Workers {
+		timed.Go(func() {
+			f.work(ctx, r, w, &all)
+			w.Usage = f.nodes[w.Host.Index].usage().since(before[w.Host])
+		})
 	}
 	timed.Wait()
+	err := f.crew.meet()
 	close(finished)
-	r.after = f.usages()
+	for h, after := range f.usages() {
+		r.Ran[h] = after.since(before[h]).Ran
+	}
 	all.Wait()
-	return r, others.Wait()
+	return r, cmp.Or(err, others.Wait())
 }
 
-// assign gives the burst's jobs to workers, and makes their sockets.
+// assign gives this machine's jobs to workers, and makes their sockets.
 func (f *farm) assign(r *record) error {
 	ofHost := map[plan.Host]*worker{}
 	for _, planned := range f.jobs(r.burst) {
-		w := ofHost[planned.Client]
-		if w == nil || planned.Client.Role == plan.Filer {
-			w = &worker{node: f.nodes[planned.Client.Index]}
-			ofHost[planned.Client], r.workers = w, append(r.workers, w)
+		client := f.nodes[planned.Client.Index]
+		if !client.local {
+			continue
 		}
-		sessions, err := w.node.end().Sessions(f.connections(planned), f.lab.Options.Congestion)
+		w := ofHost[client.Host]
+		if w == nil || client.Role == plan.Filer {
+			w = &worker{Host: client.Host, Cores: 1}
+			ofHost[client.Host], r.Workers = w, append(r.Workers, w)
+		}
+		if client.Role == plan.Filer {
+			w.Cores = len(f.cores.of(client.Host))
+		}
+		sessions, err := client.end().Sessions(f.connections(planned), f.lab.Options.Congestion)
 		if err != nil {
 			return err
 		}
 		j := &job{Job: planned}
 		for _, s := range sessions {
-			j.connections = append(j.connections, &connection{session: s})
+			j.Connections = append(j.Connections, &connection{session: s})
 		}
-		w.jobs = append(w.jobs, j)
+		w.Jobs = append(w.Jobs, j)
 	}
 	return nil
 }
@@ -105,27 +85,29 @@ func (f *farm) assign(r *record) error {
 // work returns when a worker's last byte has arrived. Its connections then read their counters, under all.
 func (f *farm) work(ctx context.Context, r *record, w *worker, all *sync.WaitGroup) {
 	var moving sync.WaitGroup
-	for _, j := range w.jobs {
+	for _, j := range w.Jobs {
 		files := make(chan int, len(j.Files))
 		for i := range j.Files {
 			files <- i
 		}
 		close(files)
-		for _, c := range j.connections {
+		for _, c := range j.Connections {
 			moving.Add(1)
 			all.Go(func() {
-				c.err = f.move(ctx, j, c, files)
-				c.done = time.Since(r.began)
+				err := f.move(ctx, j, c, files)
+				c.Done = time.Since(r.began)
 				moving.Done()
-				if c.err == nil {
-					c.err = c.count(j.Put)
+				if err == nil {
+					err = c.count(j.Put)
+				}
+				if err != nil {
+					c.Error = err.Error()
 				}
 			})
 		}
 	}
 	moving.Wait()
-	w.done = time.Since(r.began)
-	w.usage = w.node.usage().since(r.before[w.node.Index])
+	w.Done = time.Since(r.began)
 }
 
 // move takes a job's files, one after another, until none is left.
@@ -140,7 +122,7 @@ func (f *farm) move(ctx context.Context, j *job, c *connection, files <-chan int
 	for i := range files {
 		began := time.Now()
 		stall, err := transfer(f.Farm.Seed+uint64(j.Client.Index*101+j.Filer.Index+i), j.Files[i])
-		c.stall, c.longest = max(c.stall, stall), max(c.longest, time.Since(began))
+		c.Stall, c.Longest = max(c.Stall, stall), max(c.Longest, time.Since(began))
 		if err != nil {
 			return err
 		}
@@ -151,55 +133,9 @@ func (f *farm) move(ctx context.Context, j *job, c *connection, files <-chan int
 // count reads the counters of the end that sent the files.
 func (c *connection) count(put bool) (err error) {
 	if put {
-		c.sending, err = c.session.Sent()
+		c.Sending, err = c.session.Sent()
 	} else {
-		c.sending, err = c.session.Served()
+		c.Sending, err = c.session.Served()
 	}
 	return err
-}
-
-func (r *record) jobs() (jobs []*job) {
-	for _, w := range r.workers {
-		jobs = append(jobs, w.jobs...)
-	}
-	return jobs
-}
-
-func (r *record) closeSessions() {
-	for _, j := range r.jobs() {
-		for _, c := range j.connections {
-			c.session.Close()
-		}
-	}
-}
-
-// failures lists the transfers that did not finish byte-exact.
-func (r *record) failures() (found []string) {
-	for _, j := range r.jobs() {
-		for _, c := range j.connections {
-			if c.err != nil {
-				found = append(found, fmt.Sprintf("%s: %v with %v: %v", r.burst, j.Client, j.Filer, c.err))
-			}
-		}
-	}
-	for _, c := range r.copies {
-		if c.Error != "" {
-			found = append(found, fmt.Sprintf("%s: %s on %s: %s", r.burst, c.Client, c.Host, c.Error))
-		}
-	}
-	return found
-}
-
-func (j *job) done() (last time.Duration) {
-	for _, c := range j.connections {
-		last = max(last, c.done)
-	}
-	return last
-}
-
-func (j *job) stall() (longest time.Duration) {
-	for _, c := range j.connections {
-		longest = max(longest, c.stall)
-	}
-	return longest
 }

@@ -27,7 +27,7 @@ func (f *farm) prepareRealClients(ctx context.Context) error {
 	if !f.RealClients {
 		return nil
 	}
-	filer, hosts := f.first(0, plan.Filer), f.withRole(plan.Render)
+	filer, hosts := f.first(0, plan.Filer), f.here(plan.Render)
 	perSite := len(hosts) / f.Farm.Sites
 	size := int(plan.Load(f.Farm.Jobs(plan.Scenes))[plan.Trunk{From: 0, To: 1}]) / perSite
 	if err := fileserver.SetCongestion(filer.machine, f.lab.Options.Congestion); err != nil {
@@ -54,14 +54,14 @@ func (f *farm) prepareRealClients(ctx context.Context) error {
 
 // runRealClients is the event in which they copy.
 func (f *farm) runRealClients(ctx context.Context, r *record) error {
-	r.copies = make([]Copy, len(f.real))
+	r.Copies = make([]Copy, len(f.real))
 	var all sync.WaitGroup
 	for i, c := range f.real {
 		all.Go(func() {
 			err := c.share.Fetch(ctx, c.host.machine, c.dir)
-			r.copies[i] = Copy{Client: c.name, Host: c.host.String(), Seconds: time.Since(r.began).Seconds()}
+			r.Copies[i] = Copy{Client: c.name, Host: c.host.String(), Seconds: time.Since(r.began).Seconds()}
 			if err := cmp.Or(err, c.share.Check(c.dir)); err != nil {
-				r.copies[i].Error = err.Error()
+				r.Copies[i].Error = err.Error()
 			}
 		})
 	}

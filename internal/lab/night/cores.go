@@ -2,37 +2,55 @@ package night
 
 import "laneway/internal/lab/night/plan"
 
-// cores says which processors each part of the farm has, for its daemons and for the packets that it receives.
-type cores struct {
-	// lab runs the fabric.
-	lab []int
-	// render also runs both ends of the traffic.
-	render []int
-	// first is for the filers and lighthouse of the first site, which is the busiest, and others for those of the rest.
-	first, others []int
-}
+// A group is the parts of the farm that share some processors, for their daemons and for the packets that they receive.
+type group int
 
-// divide shares out 32 cores as 4 for the first site's servers, 5 for the others', 9 for the lab and 14 for render
-// hosts. With no tunnel the hosts need fewer and the lab more, since nothing else holds TCP back.
-// With fewer than 16 cores, all share all.
-func divide(cpus []int, tunnel bool) cores {
-	if len(cpus) < 16 {
-		return cores{cpus, cpus, cpus, cpus}
-	}
-	ends := []int{4, 9, 18}
-	if !tunnel {
-		ends = []int{3, 6, 21}
-	}
-	first, others, lab := ends[0]*len(cpus)/32, ends[1]*len(cpus)/32, ends[2]*len(cpus)/32
-	return cores{first: cpus[:first], others: cpus[first:others], lab: cpus[others:lab], render: cpus[lab:]}
-}
+const (
+	firstServers group = iota // the filers and lighthouse of the first site, which is the busiest
+	otherServers
+	labFabric
+	renderHosts // and both ends of the traffic
+	groups
+)
 
-func (c cores) of(h plan.Host) []int {
+func groupOf(h plan.Host) group {
 	switch {
 	case h.Role == plan.Render:
-		return c.render
+		return renderHosts
 	case h.Site == 0:
-		return c.first
+		return firstServers
 	}
-	return c.others
+	return otherServers
 }
+
+// cores has each group's processors. It has none for a group that is on other machines.
+type cores [groups][]int
+
+// divide shares out 32 cores as 4, 5, 9 and 14. With no tunnel the hosts need fewer and the fabric more, since nothing
+// else holds TCP back. With fewer than 16 cores, all share all. One of several machines has one group.
+func (o Options) divide(cpus []int) (c cores) {
+	l, machine := o.layout(), o.Span.Index
+	switch {
+	case l.alone() && len(cpus) < 16:
+		return cores{cpus, cpus, cpus, cpus}
+	case l.alone():
+		ends := [...]int{0, 4, 9, 18, 32}
+		if o.Subject.Binary == "" {
+			ends = [...]int{0, 3, 6, 21, 32}
+		}
+		for g := range groups {
+			c[g] = cpus[ends[g]*len(cpus)/32 : ends[g+1]*len(cpus)/32]
+		}
+	case machine == 0:
+		c[firstServers] = cpus
+	case machine < l.sites:
+		c[otherServers] = cpus
+	case l.isTrunk(machine):
+		c[labFabric] = cpus
+	default:
+		c[renderHosts] = cpus
+	}
+	return c
+}
+
+func (c cores) of(h plan.Host) []int { return c[groupOf(h)] }

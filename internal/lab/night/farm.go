@@ -5,15 +5,14 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"os"
 	"os/exec"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/fabric"
 	"laneway/internal/lab/night/plan"
 	"laneway/internal/lab/traffic"
 )
@@ -22,29 +21,38 @@ const (
 	filePort = 2049
 	// A path's rate counts Ethernet's header in the lab, and not in the plan.
 	framing = 1514.0 / 1500
-	// mostBytes bounds a phase on one trunk, and so the number of files that are drawn.
-	mostBytes = 1e12
 	// downtime is how long a killed daemon stays away.
 	downtime = time.Second
+)
+
+// software is what a host runs.
+type software int
+
+const (
+	noTunnel software = iota
+	laneway
+	nebula
 )
 
 // node is a host of the plan, in the lab.
 type node struct {
 	plan.Host
-	machine *lab.Host
-	daemon  *lab.Daemon // nil with no tunnel
-	laneway bool
+	software software
+	local    bool // it is on this machine
+	machine  *lab.Host
+	daemon   *lab.Daemon // nil unless it is local and has a tunnel
 }
 
 // end returns the node as an end of the night's traffic.
 func (n *node) end() traffic.Endpoint {
-	if n.daemon == nil {
+	if n.software == noTunnel {
 		return n.machine.Bare()
 	}
 	return n.machine.Tunnelled()
 }
 
-func (n *node) runsNebula() bool { return n.daemon != nil && !n.laneway }
+// hasAPI reports whether this process can ask the node's daemon.
+func (n *node) hasAPI() bool { return n.local && n.software == laneway }
 
 func (n *node) files() netip.AddrPort { return netip.AddrPortFrom(n.end().Addr, filePort) }
 
@@ -52,38 +60,13 @@ func (n *node) files() netip.AddrPort { return netip.AddrPortFrom(n.end().Addr, 
 type farm struct {
 	Options
 	cores   cores
+	crew    *crew
 	lab     *lab.Lab
+	uplinks []*os.File
 	nodes   []*node // by plan.Host.Index
 	servers []*traffic.Server
 	plain   []*traffic.Session // the transfers outside the tunnel
 	real    []realClient
-}
-
-// checkSize refuses a night that the lab has no room for, or that needs more descriptors than this process may have.
-func (o Options) checkSize() error {
-	f := o.Farm
-	switch {
-	case f.Hosts > fabric.MaxPorts:
-		return fmt.Errorf("a lab has at most %d hosts, not %d", fabric.MaxPorts, f.Hosts)
-	case f.Paths > fabric.MaxPaths/fabric.Trunk(0, f.Sites):
-		return fmt.Errorf("the trunks of %d sites have at most %d paths, not %d", f.Sites, fabric.MaxPaths/fabric.Trunk(0, f.Sites), f.Paths)
-	case max(f.Rate, f.LocalRate)*float64(f.Paths)*f.Length.Seconds()/8 > mostBytes:
-		return fmt.Errorf("a trunk carries at most %.0f GB in a phase: lower the rate or the length", mostBytes/1e9)
-	}
-	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
-		return err
-	}
-	for _, b := range append([]Burst{{plan.Start}}, o.Bursts...) {
-		need := 2*o.Farm.Hosts + 500 // a namespace and a process for each, and the lab's own
-		for _, j := range o.jobs(b) {
-			need += 2 * o.connections(j)
-		}
-		if uint64(need) > limit.Cur {
-			return fmt.Errorf("%s needs %d open files, and the limit (ulimit -n) is %d", b, need, limit.Cur)
-		}
-	}
-	return nil
 }
 
 func (o Options) jobs(b Burst) (jobs []plan.Job) {
@@ -95,8 +78,13 @@ func (o Options) jobs(b Burst) (jobs []plan.Job) {
 
 func (o Options) connections(j plan.Job) int { return min(o.Farm.Connections, len(j.Files)) }
 
-func (f *farm) withRole(role plan.Role) []*node {
-	return slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return n.Role != role })
+// here returns this machine's nodes of some roles.
+func (f *farm) here(roles ...plan.Role) []*node {
+	return slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return !n.local || !slices.Contains(roles, n.Role) })
+}
+
+func (f *farm) trunksHere() []plan.Trunk {
+	return slices.DeleteFunc(f.Farm.Trunks(), func(t plan.Trunk) bool { return f.layout().ofTrunk(t) != f.Span.Index })
 }
 
 func (f *farm) first(site int, role plan.Role) *node {
@@ -115,25 +103,19 @@ func each(nodes []*node, do func(*node) error) error {
 
 // build makes the lab, and starts all but the render hosts' daemons.
 func (f *farm) build(ctx context.Context) (err error) {
-	hosts := f.Farm.All()
-	f.lab, err = lab.New(lab.Options{
-		Hosts: len(hosts), Paths: f.Farm.Paths, Seed: f.Farm.Seed, Plain: true, Apart: f.cores.lab, Inline: true,
-		Sites: lab.Sites{Count: f.Farm.Sites, Hosts: len(hosts) / f.Farm.Sites},
-		Host: func(i int) lab.HostOptions {
-			link := lab.LinkOptions{ReceiveQueues: 2}
-			if hosts[i].Role == plan.Filer {
-				link.ReceiveQueues = 64
-			}
-			return lab.HostOptions{Name: hosts[i].String(), Links: []lab.LinkOptions{link}}
-		},
-	})
-	if err != nil {
+	for _, h := range f.Farm.All() {
+		f.nodes = append(f.nodes, &node{Host: h, software: f.softwareOf(h), local: f.layout().ofHost(h) == f.Span.Index})
+	}
+	if f.lab, err = lab.New(f.labOptions()); err != nil {
 		return err
 	}
-	for i, h := range hosts {
-		f.nodes = append(f.nodes, &node{Host: h, machine: f.lab.Hosts[i]})
+	for _, n := range f.nodes {
+		n.machine = f.lab.Hosts[n.Index]
 	}
-	if err := cmp.Or(f.shapeTrunks(), each(f.nodes, f.prepare)); err != nil {
+	if err := f.agree(); err != nil {
+		return err
+	}
+	if err := cmp.Or(f.shapeTrunks(), f.plugWires(), each(f.here(plan.Lighthouse, plan.Filer, plan.Render), f.prepare)); err != nil {
 		return err
 	}
 	if err := f.startServers(); err != nil {
@@ -142,8 +124,42 @@ func (f *farm) build(ctx context.Context) (err error) {
 	return cmp.Or(f.prepareRealClients(ctx), f.startRendering())
 }
 
+func (f *farm) labOptions() lab.Options {
+	o := lab.Options{Hosts: len(f.nodes), Paths: f.Farm.Paths, Seed: f.Farm.Seed, Split: true, Inline: true}
+	if len(f.trunksHere()) > 0 {
+		o.Plain, o.Apart, o.Sites = true, f.cores[labFabric], lab.Sites{Count: f.Farm.Sites, Hosts: len(f.nodes) / f.Farm.Sites}
+	}
+	o.Host = func(i int) lab.HostOptions {
+		n, link := f.nodes[i], lab.LinkOptions{ReceiveQueues: 2}
+		if n.Role == plan.Filer {
+			link.ReceiveQueues = 64
+		}
+		return lab.HostOptions{Name: n.String(), Absent: !n.local, Links: []lab.LinkOptions{link}}
+	}
+	return o
+}
+
+// agree checks that all the machines run one night, and gives them the first one's authority.
+func (f *farm) agree() error {
+	type terms struct {
+		Night string
+		CA    *lab.CA
+	}
+	all, err := share(f.crew, terms{f.shared(), f.lab.CA})
+	if err != nil {
+		return err
+	}
+	for i, theirs := range all {
+		if theirs.Night != all[0].Night {
+			return fmt.Errorf("machine 0 runs %q, and machine %d runs %q", all[0].Night, i, theirs.Night)
+		}
+	}
+	f.lab.CA = all[0].CA
+	return nil
+}
+
 func (f *farm) shapeTrunks() error {
-	for _, t := range f.Farm.Trunks() {
+	for _, t := range f.trunksHere() {
 		for path, rate := range f.Farm.Rates(t) {
 			number, d := f.lab.TrunkPath(t.From, t.To, path)
 			if t.From == t.To {
@@ -161,20 +177,17 @@ func (f *farm) shapeTrunks() error {
 // prepare writes a node's config, and has its own cores take its packets.
 func (f *farm) prepare(n *node) (err error) {
 	cpus := f.cores.of(n.Host)
-	if err := cmp.Or(n.machine.Links[0].ReceiveOn(cpus), n.machine.RefuseOverlay()); err != nil || f.Subject.Binary == "" {
+	if err := cmp.Or(n.machine.Links[0].ReceiveOn(cpus), n.machine.RefuseOverlay()); err != nil || n.software == noTunnel {
 		return err
 	}
 	o := lab.DaemonOptions{Binary: f.Subject.Binary, Settings: f.Subject.Settings, Limits: lab.Limits{CPUs: cpus}}
 	for site := range f.Farm.Sites {
 		o.Lighthouses = append(o.Lighthouses, f.first(site, plan.Lighthouse).machine)
 	}
-	// Nebulas are spread evenly over the ranks.
-	isNebula := int(float64(n.Rank+1)*f.NebulaShare) > int(float64(n.Rank)*f.NebulaShare)
 	switch {
-	case n.Role == plan.Render && isNebula:
+	case f.staysOnNebula(n.Host):
 		o.Binary, o.Settings = f.Nebula, nil
-	case f.Subject.Laneway:
-		n.laneway = true
+	case n.software == laneway: // which runs untuned
 	case n.Role == plan.Render:
 		o.Settings = lab.Tuned(cpus).With(lab.Small()).With(lab.Settings{"tun.cpu_affinity": nil}).With(o.Settings)
 	default:
@@ -188,7 +201,7 @@ func (f *farm) prepare(n *node) (err error) {
 }
 
 func (f *farm) startServers() error {
-	for _, n := range slices.Concat(f.withRole(plan.Lighthouse), f.withRole(plan.Filer)) {
+	for _, n := range slices.Concat(f.here(plan.Lighthouse), f.here(plan.Filer)) {
 		if n.daemon != nil {
 			if err := n.daemon.Start(); err != nil {
 				return err
@@ -204,9 +217,9 @@ func (f *farm) startServers() error {
 }
 
 func (f *farm) startRendering() error {
-	for _, cpu := range slices.Repeat(f.cores.render, f.Rendering) {
+	for _, cpu := range slices.Repeat(f.cores[renderHosts], f.Rendering) {
 		loop := exec.Command("sh", "-c", "while :; do :; done")
-		if _, err := f.first(0, plan.Render).machine.Spawn(loop, lab.Limits{CPUs: []int{cpu}}); err != nil {
+		if _, err := f.here(plan.Render)[0].machine.Spawn(loop, lab.Limits{CPUs: []int{cpu}}); err != nil {
 			return err
 		}
 	}
@@ -218,7 +231,7 @@ func (f *farm) launchRenderHosts(context.Context, *record) error {
 	if f.Subject.Binary == "" {
 		return nil
 	}
-	return each(f.withRole(plan.Render), func(n *node) error { return n.daemon.Launch() })
+	return each(f.here(plan.Render), func(n *node) error { return n.daemon.Launch() })
 }
 
 // strike is the event that brings the faults, at the peak.
@@ -226,7 +239,7 @@ func (f *farm) strike(ctx context.Context, _ *record) error {
 	if f.DeadPaths == 0 && len(f.Killed) == 0 || !traffic.Sleep(ctx, f.peak()) {
 		return nil
 	}
-	for _, t := range f.Farm.Trunks() {
+	for _, t := range f.trunksHere() {
 		for path := 0; path < f.DeadPaths && t.From != t.To; path++ {
 			number, d := f.lab.TrunkPath(t.From, t.To, path)
 			if err := f.lab.Blackhole(number, d, true); err != nil {
@@ -250,6 +263,9 @@ func (f *farm) strike(ctx context.Context, _ *record) error {
 func (f *farm) close() error {
 	for _, server := range f.servers {
 		server.Close()
+	}
+	for _, uplink := range f.uplinks {
+		_ = uplink.Close() // which ends its goroutines
 	}
 	if f.lab == nil {
 		return nil

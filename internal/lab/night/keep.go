@@ -23,14 +23,14 @@ func (f *farm) profile(ctx context.Context, r *record) error {
 		return nil
 	}
 	limit, _ := f.Farm.Limit(f.jobs(r.burst), r.outage)
-	nodes, hosts := []*node{f.first(0, plan.Filer)}, f.withRole(plan.Render)
+	nodes, hosts := []*node{f.first(0, plan.Filer)}, f.here(plan.Render)
 	for i := 0; i < len(hosts); i += 1 + 2*(len(hosts)/profiledHosts/2) { // an odd step, as every other host may be a Nebula
 		nodes = append(nodes, hosts[i])
 	}
 	var all errgroup.Group
 	for _, n := range nodes {
 		all.Go(func() error {
-			if !n.laneway {
+			if !n.hasAPI() {
 				return nil
 			}
 			client := n.daemon.API()
@@ -49,7 +49,7 @@ func (f *farm) profile(ctx context.Context, r *record) error {
 // keepStatus saves the first filer's status as a burst ends.
 func (f *farm) keepStatus(ctx context.Context, b Burst) error {
 	filer := f.first(0, plan.Filer)
-	if f.Keep == "" || !filer.laneway {
+	if f.Keep == "" || !filer.hasAPI() {
 		return nil
 	}
 	client := filer.daemon.API()

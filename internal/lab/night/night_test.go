@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"encoding/json"
 	"encoding/xml"
+	"errors"
+	"fmt"
 	"io"
 	"math"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -36,6 +39,11 @@ func run(t *testing.T, o Options) *Report {
 	if err != nil {
 		t.Fatal(err)
 	}
+	check(t, r)
+	return r
+}
+
+func check(t *testing.T, r *Report) {
 	var table, chart bytes.Buffer
 	if err := r.WriteTable(&table); err != nil {
 		t.Fatal(err)
@@ -61,16 +69,13 @@ func run(t *testing.T, o Options) *Report {
 	if _, err := json.Marshal(r); err != nil { // as it fails on a NaN
 		t.Error(err)
 	}
-	if err := WriteChart(&chart, []*Report{r}); err != nil {
-		t.Fatal(err)
-	}
+	err := WriteChart(&chart, []*Report{r})
 	for decoder := xml.NewDecoder(&chart); err == nil; {
 		_, err = decoder.Token()
 	}
 	if err != io.EOF { //nolint:errorlint // the decoder returns it bare
 		t.Errorf("the chart is not XML: %v", err)
 	}
-	return r
 }
 
 func TestAFarmOutlastsDeadPathsAndKilledServers(t *testing.T) {
@@ -90,11 +95,52 @@ func TestAMixedFarmServesRealClientsBesidePlainTraffic(t *testing.T) {
 	}
 	o.Subject.Name = "<mixed> & more"
 	o.Nebula, o.NebulaShare, o.Plain, o.RealClients, o.Keep, o.Profile = nebula, 0.5, 1, true, t.TempDir(), true
-	o.Farm.Connections, o.Bursts = 1, []Burst{{plan.Scenes, plan.Frames}}
+	o.Farm.Paths, o.Farm.Length, o.Farm.Connections, o.Bursts = 4, time.Second, 1, []Burst{{plan.Scenes, plan.Frames}}
 	p := run(t, o).Phases[1]
 	profiles, _ := filepath.Glob(filepath.Join(o.Keep, "*.pprof"))
 	if len(p.Copies) != 6 || p.PlainMbit == 0 || len(profiles) != 1+6 {
 		t.Errorf("%d copies, %.1f Mbit/s of plain traffic, and the profiles %q", len(p.Copies), p.PlainMbit, profiles)
+	}
+}
+
+// spanning runs a night on six machines, which here are labs that meet on loopback.
+func spanning(t *testing.T, o Options, edit func(machine int, o *Options)) (reports []*Report, errs []error) {
+	o.Farm.Sites, o.Farm.Hosts = 2, 12
+	for machine := range 6 {
+		o.Span.Machines = append(o.Span.Machines, fmt.Sprintf("127.%d.%d.%d:7000", 1+o.Farm.Seed%250, o.Farm.Seed/250%250, 1+machine))
+	}
+	reports, errs = make([]*Report, 6), make([]error, 6)
+	var all sync.WaitGroup
+	for machine := range 6 {
+		own := o
+		own.Span.Index = machine
+		edit(machine, &own)
+		all.Go(func() { reports[machine], errs[machine] = Run(t.Context(), own) })
+	}
+	all.Wait()
+	return reports, errs
+}
+
+func TestANightSpansMachines(t *testing.T) {
+	o := tiny(t)
+	o.Farm.LocalRate, o.Farm.Length, o.DeadPaths = 3e6, time.Second, 1
+	reports, errs := spanning(t, o, func(int, *Options) {})
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+	check(t, reports[0])
+	if scenes := reports[0].Phases[1]; scenes.Jobs != 16 || scenes.FilerCPU == 0 || scenes.RenderCPU == 0 || reports[5].Seconds != reports[0].Seconds {
+		t.Errorf("the reports are not of all the machines: %+v", scenes)
+	}
+}
+
+func TestMachinesThatDisagreeAllStop(t *testing.T) {
+	_, errs := spanning(t, tiny(t), func(machine int, o *Options) { o.Farm.Seed += uint64(machine / 5) })
+	for machine, err := range errs {
+		// Machine 0 may hang up before the others have read what it has passed on.
+		if err == nil || machine == 0 && !strings.Contains(err.Error(), "machine 5 runs") {
+			t.Errorf("machine %d: %v", machine, err)
+		}
 	}
 }
 
@@ -114,6 +160,8 @@ func TestBadOptionsAreRefusedByName(t *testing.T) {
 		"Nebulas":     func(o *Options) { o.NebulaShare = math.NaN() },
 		"directory":   func(o *Options) { o.Profile = true },
 		"one phase":   func(o *Options) { o.Bursts = nil },
+		"4 machines":  func(o *Options) { o.Farm.Sites, o.Span.Machines = 2, make([]string, 5) },
+		"index":       func(o *Options) { o.Span.Index = 1 },
 		"at most":     func(o *Options) { o.Farm.Hosts = 3e9 },
 	} {
 		o := Options{Farm: plan.Small(1), Bursts: []Burst{{plan.Scenes}}, Patience: time.Second}

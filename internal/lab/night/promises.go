@@ -16,49 +16,55 @@ import (
 const cleanupLimit = 45 * time.Second
 
 // brokenPromises looks at what the traffic cannot show. It ends the render hosts' daemons.
-func (f *farm) brokenPromises(ctx context.Context) (found []string) {
+func (f *farm) brokenPromises(ctx context.Context) (found []string, err error) {
 	for _, n := range f.nodes {
 		if n.daemon != nil && !n.daemon.Running() {
 			log := n.daemon.Log()
 			found = append(found, fmt.Sprintf("the daemon of %v died: %q", n, log[max(len(log)-500, 0):]))
 		}
 	}
-	filer := f.first(0, plan.Filer)
-	if !filer.laneway {
-		return found
+	if err := f.crew.meet(); err != nil { // all side traffic has stopped
+		return nil, err
 	}
-	client := filer.daemon.API()
-	client.Timeout = cleanupLimit
-	status, err := client.Status(ctx)
-	if err != nil {
-		return append(found, fmt.Sprintf("the status of %v: %v", filer, err))
-	}
-	found = append(found, f.lanesToNebulas(status)...)
-
 	var killed sync.WaitGroup // each waits for the kernel to remove its device
-	for _, n := range f.withRole(plan.Render) {
-		killed.Go(n.daemon.Kill)
+	for _, n := range f.here(plan.Render) {
+		if n.daemon != nil {
+			killed.Go(n.daemon.Kill)
+		}
 	}
 	killed.Wait()
-	for _, p := range renderPeers(status) {
-		_, _ = client.ClosePeer(ctx, p.Name) // it may have gone by itself, and leftovers shows if it has not
+	filer := f.first(0, plan.Filer)
+	if err := f.crew.meet(); err != nil || !filer.hasAPI() {
+		return found, err
 	}
+	return append(found, f.checkFiler(ctx, filer)...), nil
+}
+
+// checkFiler closes a filer's tunnels to render hosts, and lists what it had or keeps that it should not.
+func (f *farm) checkFiler(ctx context.Context, filer *node) (found []string) {
+	client := filer.daemon.API()
+	client.Timeout = cleanupLimit
 	for began := time.Now(); ; {
 		status, err := client.Status(ctx)
 		if err != nil {
 			return append(found, fmt.Sprintf("the status of %v: %v", filer, err))
 		}
 		left := leftovers(status)
-		if len(left) == 0 || time.Since(began) > cleanupLimit || !traffic.Sleep(ctx, 200*time.Millisecond) {
+		if len(left) == 0 || time.Since(began) > cleanupLimit {
 			return append(found, left...)
 		}
+		found = append(found, f.lanesToNebulas(status)...)
+		for _, p := range renderPeers(status) {
+			_, _ = client.ClosePeer(ctx, p.Name) // it may have gone by itself, and the next status shows if it has not
+		}
+		traffic.Sleep(ctx, 200*time.Millisecond)
 	}
 }
 
 func (f *farm) lanesToNebulas(status *api.Status) (found []string) {
 	isNebula := map[string]bool{}
 	for _, n := range f.nodes {
-		isNebula[n.String()] = n.runsNebula()
+		isNebula[n.String()] = n.software == nebula
 	}
 	for _, p := range status.Peers {
 		if isNebula[p.Name] && (p.Software != api.Nebula || len(p.Lanes) > 0) {

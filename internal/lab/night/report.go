@@ -7,10 +7,11 @@ import (
 
 // Report is where one night's time went. Times are in seconds, and shares are from 0 to 1.
 type Report struct {
-	Subject string    `json:"subject"`
-	Farm    plan.Farm `json:"farm"`
-	Cores   int       `json:"cores"`
-	Phases  []Phase   `json:"phases"` // the start, and then each burst
+	Subject  string    `json:"subject"`
+	Farm     plan.Farm `json:"farm"`
+	Machines int       `json:"machines"`
+	Cores    int       `json:"cores"`  // of them all
+	Phases   []Phase   `json:"phases"` // the start, and then each burst
 	// Seconds and Limit are the sums over the bursts.
 	Seconds float64 `json:"seconds"`
 	Limit   float64 `json:"limit"`
@@ -55,6 +56,7 @@ type Phase struct {
 	FilerCPU  float64 `json:"filer_cpu"`
 	RenderCPU float64 `json:"render_cpu"`
 	// The loads are until Most. FilerLoad is of the first site's servers, and OthersLoad of the other sites'.
+	// Of several machines, each is the busiest one's.
 	FilerLoad  Load `json:"filer_load"`
 	OthersLoad Load `json:"others_load"`
 	RenderLoad Load `json:"render_load"`

@@ -14,10 +14,12 @@ import (
 )
 
 // Each trunk from a filer has numbered datagrams to this many artists' hosts, at this rate a second.
-const numberedHosts, numberedRate = 2, 20
+// They go to a port for each filer's site, from numberedPort.
+const numberedHosts, numberedRate, numberedPort = 2, 20, 5000
 
 // sideTraffic lasts from the start to the night's end: small calls, numbered datagrams and plain transfers.
 type sideTraffic struct {
+	began  time.Time
 	cancel context.CancelFunc
 	all    sync.WaitGroup
 
@@ -27,40 +29,40 @@ type sideTraffic struct {
 }
 
 type call struct {
-	at    time.Time
-	extra time.Duration // over the round trip
+	At    time.Duration // from when the side traffic began, or in a record from when its burst did
+	Extra time.Duration // over the round trip
 }
 
-func (f *farm) startSideTraffic(ctx context.Context) (*sideTraffic, error) {
-	s := new(sideTraffic)
+func (f *farm) startSideTraffic(ctx context.Context) (_ *sideTraffic, err error) {
+	s := &sideTraffic{began: time.Now()}
 	ctx, s.cancel = context.WithCancel(ctx)
 	for _, j := range f.Farm.Calls() {
 		client, filer := f.nodes[j.Client.Index], f.nodes[j.Filer.Index]
-		_, err := s.keepSession(ctx, f, client.end(), filer.files(), func(session *traffic.Session) error {
-			return s.call(ctx, session, f.Farm.RoundTrip(j.Trunk()))
-		})
-		if err != nil {
-			s.stop()
-			return nil, err
+		if client.local && err == nil {
+			_, err = s.keepSession(ctx, f, client.end(), filer.files(), func(session *traffic.Session) error {
+				return s.call(ctx, session, f.Farm.RoundTrip(j.Trunk()))
+			})
 		}
-		if j.Client.Rank < numberedHosts {
-			s.all.Go(func() { s.fail(sendNumbered(ctx, filer, client)) })
+		if client.Rank < numberedHosts {
+			s.startNumbered(ctx, filer, client)
 		}
 	}
 	// The lighthouses stand in for other people's machines.
 	server := netip.AddrPortFrom(f.first(0, plan.Lighthouse).machine.Underlay(), filePort)
 	for i := range f.Plain * (f.Farm.Sites - 1) {
-		session, err := s.keepSession(ctx, f, f.first(1+i/f.Plain, plan.Lighthouse).machine.Bare(), server, func(session *traffic.Session) error {
-			_, err := session.Get(f.Farm.Seed, math.MaxInt64)
-			return err
-		})
-		if err != nil {
-			s.stop()
-			return nil, err
+		if client := f.first(1+i/f.Plain, plan.Lighthouse); client.local && err == nil {
+			var session *traffic.Session
+			session, err = s.keepSession(ctx, f, client.machine.Bare(), server, func(session *traffic.Session) error {
+				_, err := session.Get(f.Farm.Seed, math.MaxInt64)
+				return err
+			})
+			f.plain = append(f.plain, session)
 		}
-		f.plain = append(f.plain, session)
 	}
-	return s, nil
+	if err != nil {
+		s.stop()
+	}
+	return s, err
 }
 
 // keepSession has use run a session until ctx ends.
@@ -88,7 +90,7 @@ func (s *sideTraffic) call(ctx context.Context, session *traffic.Session, roundT
 		at := time.Now()
 		_, err := session.Get(seed, plan.CallSize)
 		s.mu.Lock()
-		s.calls = append(s.calls, call{at, time.Since(at) - roundTrip}) // one that is never answered counts too
+		s.calls = append(s.calls, call{at.Sub(s.began), time.Since(at) - roundTrip}) // one that is never answered counts too
 		s.mu.Unlock()
 		if err != nil || !traffic.Sleep(ctx, plan.CallEvery-time.Since(at)) {
 			return err
@@ -96,28 +98,44 @@ func (s *sideTraffic) call(ctx context.Context, session *traffic.Session, roundT
 	}
 }
 
-// sendNumbered checks that no datagram comes twice, damaged or from another host. Only Nebula may reorder them.
-func sendNumbered(ctx context.Context, from, to *node) error {
-	r, err := traffic.UDP(ctx, from.end(), to.end(), traffic.UDPOptions{Rate: numberedRate, Seed: uint64(from.Index<<16 | to.Index)})
-	if err == nil {
-		if from.runsNebula() || to.runsNebula() {
-			r.Reordered = 0
+// startNumbered runs the ends of a flow of datagrams that are on this machine.
+func (s *sideTraffic) startNumbered(ctx context.Context, from, to *node) {
+	o := traffic.UDPOptions{Rate: numberedRate, Seed: uint64(from.Index<<16 | to.Index), Port: numberedPort + uint16(from.Site)}
+	fail := func(err error) {
+		if err != nil {
+			s.fail(fmt.Errorf("the numbered datagrams from %v to %v: %w", from, to, err))
 		}
-		err = r.Err()
 	}
-	if err == nil && r.Received == 0 {
-		err = errors.New("none arrived")
+	if to.local {
+		s.all.Go(func() { fail(checkNumbered(ctx, from, to, o)) })
 	}
+	if from.local {
+		s.all.Go(func() {
+			_, err := traffic.SendUDP(ctx, from.end(), []netip.AddrPort{netip.AddrPortFrom(to.end().Addr, o.Port)}, o)
+			fail(err)
+		})
+	}
+}
+
+// checkNumbered requires that no datagram comes twice, damaged or from another host. Only Nebula may reorder them.
+func checkNumbered(ctx context.Context, from, to *node, o traffic.UDPOptions) error {
+	sink, err := traffic.ListenUDP(to.end(), from.end().Addr, o)
 	if err != nil {
-		return fmt.Errorf("the numbered datagrams from %v to %v: %w", from, to, err)
+		return err
 	}
-	return nil
+	<-ctx.Done()
+	r := sink.Finish(traffic.Offered{})
+	if r.Received == 0 {
+		return errors.New("none arrived")
+	}
+	if from.software == nebula || to.software == nebula {
+		r.Reordered = 0
+	}
+	r.Sent = r.Received // which is all that this end knows
+	return r.Err()
 }
 
 func (s *sideTraffic) fail(err error) {
-	if err == nil {
-		return
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.failures = append(s.failures, err.Error())
@@ -128,13 +146,13 @@ func (s *sideTraffic) stop() {
 	s.all.Wait()
 }
 
-// between summarises the calls that were made in a span of time. The traffic must have stopped.
-func (s *sideTraffic) between(from time.Time, length time.Duration) traffic.Percentiles {
-	var extra []time.Duration
+// callsSince returns the calls from a moment on. The traffic must have stopped.
+func (s *sideTraffic) callsSince(moment time.Time) (calls []call) {
 	for _, c := range s.calls {
-		if at := c.at.Sub(from); at >= 0 && at <= length {
-			extra = append(extra, c.extra)
+		c.At -= moment.Sub(s.began)
+		if c.At >= 0 {
+			calls = append(calls, c)
 		}
 	}
-	return traffic.Summarise(extra)
+	return calls
 }

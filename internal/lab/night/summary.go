@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"laneway/internal/lab/night/plan"
+	"laneway/internal/lab/traffic"
 )
 
 const (
@@ -29,36 +30,46 @@ func ratio[T ~int64 | ~uint64 | ~float64](part, whole T) float64 {
 	return float64(part) / float64(whole)
 }
 
-func (f *farm) summarise(r *record, side *sideTraffic) Phase {
-	slices.SortFunc(r.workers, func(a, b *worker) int { return cmp.Compare(a.done, b.done) })
-	most := rank(r.workers, 0.9).done
+func (f *farm) summarise(r *record) Phase {
+	slices.SortFunc(r.Workers, func(a, b *worker) int { return cmp.Compare(a.Done, b.Done) })
+	most := rank(r.Workers, 0.9).Done
 	limit, _ := f.Farm.Limit(f.jobs(r.burst), r.outage)
 	p := Phase{
-		Name: r.burst.String(), Limit: limit.Seconds(), Copies: r.copies, Calls: side.between(r.began, most),
-		Half: rank(r.workers, 0.5).done.Seconds(), Most: most.Seconds(), Last: rank(r.workers, 1).done.Seconds(),
+		Name: r.burst.String(), Limit: limit.Seconds(), Copies: r.Copies, Calls: r.callsUntil(most),
+		Half: rank(r.Workers, 0.5).Done.Seconds(), Most: most.Seconds(), Last: rank(r.Workers, 1).Done.Seconds(),
 	}
 	uses := map[plan.Trunk]Series{}
 	for _, t := range f.Farm.Trunks() {
-		uses[t] = r.series(f.Farm, t)
+		uses[t] = f.series(r, t)
 		p.Trunks = append(p.Trunks, uses[t])
 	}
-	tail := len(r.workers) * 9 / 10
-	p.Time, p.Tail, p.Busiest = f.timeSpent(r.workers[:max(tail, 1)], uses), r.whyLast(r.workers[tail:]), f.busiest(r, uses)
+	tail := len(r.Workers) * 9 / 10
+	p.Time, p.Tail, p.Busiest = timeSpent(r.Workers[:max(tail, 1)], uses), r.whyLast(r.Workers[tail:]), f.busiest(r, uses)
 	r.countJobs(&p)
 	f.countCPU(r, &p)
-	f.countLab(r, most, &p)
+	r.countMachines(most, &p)
 	return p
 }
 
-func (r *record) series(f plan.Farm, t plan.Trunk) Series {
-	s := Series{Trunk: t}
-	for i, now := range r.samples[1:] {
-		before, rate := r.samples[i], f.Capacity(t)
-		if before.at >= r.outage.After {
-			rate = f.Surviving(t, r.outage)
+func (r *record) callsUntil(end time.Duration) traffic.Percentiles {
+	var extra []time.Duration
+	for _, c := range r.Calls {
+		if c.At <= end {
+			extra = append(extra, c.Extra)
 		}
-		bits := 8 * float64(now.trunks[t].delivered-before.trunks[t].delivered) / framing
-		s.At, s.Use = append(s.At, now.at.Seconds()), append(s.Use, ratio(bits, rate*(now.at-before.at).Seconds()))
+	}
+	return traffic.Summarise(extra)
+}
+
+func (f *farm) series(r *record, t plan.Trunk) Series {
+	s, samples := Series{Trunk: t}, r.Samples[f.layout().ofTrunk(t)]
+	for i, now := range samples[1:] {
+		before, rate := samples[i], f.Farm.Capacity(t)
+		if before.At >= r.outage.After {
+			rate = f.Farm.Surviving(t, r.outage)
+		}
+		bits := 8 * float64(now.Trunks[t].Delivered-before.Trunks[t].Delivered) / framing
+		s.At, s.Use = append(s.At, now.At.Seconds()), append(s.Use, ratio(bits, rate*(now.At-before.At).Seconds()))
 	}
 	for _, j := range r.jobs() {
 		if j.Trunk() == t {
@@ -103,35 +114,33 @@ func (f *farm) busiest(r *record, uses map[plan.Trunk]Series) Busiest {
 	}
 	s := uses[trunk]
 	most, last := rank(s.Done, 0.9), rank(s.Done, 1)
-	first, final := r.samples[0].trunks[trunk], r.samples[len(r.samples)-1].trunks[trunk]
+	from, to := r.Samples[f.layout().ofTrunk(trunk)].whole()
+	first, final := from.Trunks[trunk], to.Trunks[trunk]
 	idleBefore := most - s.carriedUntil(most)
 	return Busiest{
 		Trunk: trunk, IdleBefore: idleBefore, IdleAfter: last - s.carriedUntil(last) - idleBefore,
 		Extra:   s.carriedUntil(last) - f.Farm.Least(trunk, bytes[trunk], r.outage).Seconds(),
-		Dropped: ratio(final.dropped-first.dropped, final.packets-first.packets),
+		Dropped: ratio(final.Dropped-first.Dropped, final.Packets-first.Packets),
 	}
 }
 
 // timeSpent takes each worker's daemon's time out of its span, and shares the rest as its connections spent theirs.
-func (f *farm) timeSpent(workers []*worker, uses map[plan.Trunk]Series) Time {
+func timeSpent(workers []*worker, uses map[plan.Trunk]Series) Time {
 	var sum Time
 	var spans float64
 	for _, w := range workers {
 		var trunk, window, peer float64
-		for _, j := range w.jobs {
-			for _, c := range j.connections {
-				life := c.done.Seconds()
-				busy := min(c.sending.Busy.Seconds(), life)
-				atTrunk := max(busy-c.sending.Limited.Seconds(), 0) * uses[j.Trunk()].fullUntil(life) / life
+		for _, j := range w.Jobs {
+			for _, c := range j.Connections {
+				life := c.Done.Seconds()
+				busy := min(c.Sending.Busy.Seconds(), life)
+				atTrunk := max(busy-c.Sending.Limited.Seconds(), 0) * uses[j.Trunk()].fullUntil(life) / life
 				trunk, window, peer = trunk+atTrunk, window+busy-atTrunk, peer+life-busy
 			}
 		}
-		span, width := w.done.Seconds(), 1.0
-		if w.node.Role == plan.Filer {
-			width = float64(len(f.cores.of(w.node.Host)))
-		}
-		computing := min(w.usage.ran.Seconds()/width, span)
-		core := min(w.usage.waited.Seconds()/width, span-computing)
+		span, width := w.Done.Seconds(), float64(w.Cores)
+		computing := min(w.Usage.Ran.Seconds()/width, span)
+		core := min(w.Usage.Waited.Seconds()/width, span-computing)
 		scale := (span - computing - core) / (trunk + window + peer)
 		sum = Time{sum.Computing + computing, sum.Core + core, sum.Trunk + scale*trunk, sum.Window + scale*window, sum.Peer + scale*peer}
 		spans += span
@@ -148,16 +157,16 @@ func (r *record) whyLast(workers []*worker) (tail Tail) {
 		slices.Sort(list)
 	}
 	for _, w := range workers {
-		j := slices.MaxFunc(w.jobs, func(a, b *job) int { return cmp.Compare(a.done(), b.done()) })
-		last := slices.MaxFunc(j.connections, func(a, b *connection) int { return cmp.Compare(a.done, b.done) })
+		j := slices.MaxFunc(w.Jobs, func(a, b *job) int { return cmp.Compare(a.done(), b.done()) })
+		last := slices.MaxFunc(j.Connections, func(a, b *connection) int { return cmp.Compare(a.Done, b.Done) })
 		switch {
-		case last.stall > stallAfter:
+		case last.Stall > stallAfter:
 			tail.Stalled++
-		case w.node.Role == plan.Render && w.usage.waited > w.done/3:
+		case w.Host.Role == plan.Render && w.Usage.Waited > w.Done/3:
 			tail.NoCore++
 		case j.Bytes() >= 2*rank(sizes[j.Trunk()], 0.5):
 			tail.More++
-		case last.longest > w.done*8/10:
+		case last.Longest > w.Done*8/10:
 			tail.OneFile++
 		default:
 			tail.Others++
@@ -173,8 +182,8 @@ func (r *record) countJobs(p *Phase) {
 		if j.stall() > stallAfter {
 			p.Stalls++
 		}
-		for _, c := range j.connections {
-			segments, resent = segments+uint64(c.sending.Segments), resent+uint64(c.sending.Resent)
+		for _, c := range j.Connections {
+			segments, resent = segments+uint64(c.Sending.Segments), resent+uint64(c.Sending.Resent)
 		}
 	}
 	p.Resent = ratio(resent, segments)
@@ -191,31 +200,36 @@ func (f *farm) countCPU(r *record, p *Phase) {
 			renderBytes += j.Bytes()
 		}
 	}
-	ran := func(nodes ...*node) (sum time.Duration) {
-		for _, n := range nodes {
-			sum += r.after[n.Index].since(r.before[n.Index]).ran
+	var render time.Duration
+	for h, ran := range r.Ran {
+		if h.Role == plan.Render {
+			render += ran
 		}
-		return sum
 	}
 	// Nanoseconds a bit are seconds a Gbit.
-	p.FilerCPU, p.RenderCPU = ratio(int64(ran(filer)), 8*filerBytes), ratio(int64(ran(f.withRole(plan.Render)...)), 8*renderBytes)
+	p.FilerCPU, p.RenderCPU = ratio(int64(r.Ran[filer.Host]), 8*filerBytes), ratio(int64(render), 8*renderBytes)
 }
 
-func (f *farm) countLab(r *record, most time.Duration, p *Phase) {
-	first, final := r.samples[0], r.samples[len(r.samples)-1]
-	atMost := final
-	if i := slices.IndexFunc(r.samples[1:], func(s sample) bool { return s.at >= most }); i >= 0 {
-		atMost = r.samples[1+i]
+// countMachines gives each group the load of its busiest machine.
+func (r *record) countMachines(most time.Duration, p *Phase) {
+	var sum tally
+	for _, samples := range r.Samples {
+		first, atMost := samples.until(most)
+		for g, busiest := range [groups]*Load{&p.FilerLoad, &p.OthersLoad, &p.LabLoad, &p.RenderLoad} {
+			load := group(g).load(first, atMost)
+			if load.Cores > 0 && load.Busy >= busiest.Busy {
+				*busiest = load
+			}
+		}
+		p.PlainMbit += 8e-6 * float64(atMost.PlainBytes-first.PlainBytes) / (atMost.At - first.At).Seconds()
+		_, final := samples.whole()
+		p.BacklogDrops += final.BacklogDrops - first.BacklogDrops
+		for t, a := range first.Trunks {
+			b := final.Trunks[t]
+			sum.Packets, sum.Released = sum.Packets+b.Packets-a.Packets, sum.Released+b.Released-a.Released
+			sum.Overdue, sum.Behind = sum.Overdue+b.Overdue-a.Overdue, sum.Behind+b.Behind-a.Behind
+		}
 	}
-	p.FilerLoad, p.OthersLoad = load(f.cores.first, first, atMost), load(f.cores.others, first, atMost)
-	p.RenderLoad, p.LabLoad = load(f.cores.render, first, atMost), load(f.cores.lab, first, atMost)
-	p.PlainMbit = 8e-6 * float64(atMost.plainBytes-first.plainBytes) / (atMost.at - first.at).Seconds()
-	var packets, released, overdue, behind uint64
-	for t, a := range first.trunks {
-		b := final.trunks[t]
-		packets, released = packets+b.packets-a.packets, released+b.released-a.released
-		overdue, behind = overdue+b.overdue-a.overdue, behind+b.behind-a.behind
-	}
-	p.Datagrams, p.Overdue, p.Behind = ratio(float64(packets), float64(p.Bytes)/segment), ratio(overdue, released), ratio(behind, released)
-	p.BacklogDrops = final.backlogDrops - first.backlogDrops
+	p.Datagrams = ratio(float64(sum.Packets), float64(p.Bytes)/segment)
+	p.Overdue, p.Behind = ratio(sum.Overdue, sum.Released), ratio(sum.Behind, sum.Released)
 }

@@ -12,16 +12,16 @@ import (
 )
 
 func oneJob(bytes int64, c connection, u usage) *worker {
-	j := &job{Job: plan.Job{Filer: plan.Host{Site: 1}, Files: []int64{bytes}}, connections: []*connection{&c}}
-	return &worker{node: &node{Host: plan.Host{Role: plan.Render}}, jobs: []*job{j}, done: c.done, usage: u}
+	j := &job{Job: plan.Job{Filer: plan.Host{Site: 1}, Files: []int64{bytes}}, Connections: []*connection{&c}}
+	return &worker{Host: plan.Host{Role: plan.Render}, Cores: 1, Jobs: []*job{j}, Done: c.Done, Usage: u}
 }
 
 func TestTimeIsSharedAsItWasCounted(t *testing.T) {
 	const s = time.Second
 	// The daemon explains half. Of the connection's 10 s, 2 are idle, 2 are limited, and 6 meet a trunk that is full half of the time.
-	w := oneJob(1, connection{done: 10 * s, sending: traffic.Sending{Busy: 8 * s, Limited: 2 * s}}, usage{ran: s, waited: 4 * s})
+	w := oneJob(1, connection{Done: 10 * s, Sending: traffic.Sending{Busy: 8 * s, Limited: 2 * s}}, usage{Ran: s, Waited: 4 * s})
 	uses := map[plan.Trunk]Series{{From: 1}: {At: []float64{5, 20}, Use: []float64{0.95, 0.5}}}
-	got, want := new(farm).timeSpent([]*worker{w}, uses), Time{Computing: 0.1, Core: 0.4, Trunk: 0.15, Window: 0.25, Peer: 0.1}
+	got, want := timeSpent([]*worker{w}, uses), Time{Computing: 0.1, Core: 0.4, Trunk: 0.15, Window: 0.25, Peer: 0.1}
 	for _, d := range []float64{got.Computing - want.Computing, got.Core - want.Core, got.Trunk - want.Trunk, got.Window - want.Window, got.Peer - want.Peer} {
 		if math.Abs(d) > 1e-9 {
 			t.Fatalf("got %+v, want %+v", got, want)
@@ -31,14 +31,14 @@ func TestTimeIsSharedAsItWasCounted(t *testing.T) {
 
 func TestEachOfTheLastHasItsReason(t *testing.T) {
 	const s = time.Second
-	r := record{workers: []*worker{
-		oneJob(9, connection{done: 10 * s, stall: 4 * s}, usage{}),
-		oneJob(1, connection{done: 10 * s}, usage{waited: 4 * s}),
-		oneJob(2, connection{done: 10 * s}, usage{}),
-		oneJob(1, connection{done: 10 * s, longest: 9 * s}, usage{}),
-		oneJob(1, connection{done: 10 * s}, usage{}),
+	r := record{Workers: []*worker{
+		oneJob(9, connection{Done: 10 * s, Stall: 4 * s}, usage{}),
+		oneJob(1, connection{Done: 10 * s}, usage{Waited: 4 * s}),
+		oneJob(2, connection{Done: 10 * s}, usage{}),
+		oneJob(1, connection{Done: 10 * s, Longest: 9 * s}, usage{}),
+		oneJob(1, connection{Done: 10 * s}, usage{}),
 	}}
-	if got := r.whyLast(r.workers); got != (Tail{1, 1, 1, 1, 1}) {
+	if got := r.whyLast(r.Workers); got != (Tail{1, 1, 1, 1, 1}) {
 		t.Errorf("got %+v, want one of each", got)
 	}
 }

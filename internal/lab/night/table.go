@@ -83,7 +83,11 @@ func (p Phase) machineLimit() string {
 // WriteTable prints the report.
 func (r *Report) WriteTable(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%s, seed %d, %d hosts on %d cores\n", r.Subject, r.Farm.Seed, r.Farm.Hosts, r.Cores)
+	machines := ""
+	if r.Machines > 1 {
+		machines = fmt.Sprintf(" of %d machines", r.Machines)
+	}
+	fmt.Fprintf(table, "%s, seed %d, %d hosts on %d cores%s\n", r.Subject, r.Farm.Seed, r.Farm.Hosts, r.Cores, machines)
 	all := append([]row{{"", true, func(p Phase) string { return p.Name }}}, rows()...)
 	if r.Phases[1].PlainMbit > 0 {
 		all = append(all, row{"Plain traffic, Mbit/s", false, func(p Phase) string { return fmt.Sprintf("%.0f", p.PlainMbit) }})
