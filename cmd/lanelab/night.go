@@ -97,6 +97,17 @@ func (f *nightFlags) run(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
+	// A night takes minutes, so find out now if what it leaves cannot be written.
+	if f.svg != "" {
+		if err := os.WriteFile(f.svg, nil, 0o644); err != nil {
+			return err
+		}
+	}
+	if o.Keep != "" {
+		if err := os.MkdirAll(o.Keep, 0o755); err != nil {
+			return err
+		}
+	}
 	began := time.Now()
 	o.Progress = func(what string) { fmt.Fprintf(cmd.ErrOrStderr(), "%7.1fs  %s\n", time.Since(began).Seconds(), what) }
 	var reports []*night.Report

@@ -20,21 +20,21 @@ type Farm struct {
 	Hosts  int `json:"hosts"`
 	Filers int `json:"filers"` // in each site
 
-	Paths int           `json:"paths"` // of each trunk
-	Rate  float64       `json:"rate"`  // of a trunk's mean path, in bit/s
-	Queue time.Duration `json:"queue"` // the longest wait on a path
-	Loss  float64       `json:"loss"`  // the share of datagrams that a path loses by chance
+	Paths int           `json:"paths"`    // of each trunk
+	Rate  float64       `json:"rate"`     // of a trunk's mean path, in bit/s
+	Queue time.Duration `json:"queue_ns"` // the longest wait on a path
+	Loss  float64       `json:"loss"`     // the share of datagrams that a path loses by chance
 	// Unequal is the most by which a trunk's fastest path may exceed its slowest, as a factor. 1 makes them equal.
 	Unequal float64 `json:"unequal"`
 	// RoundTrips are dealt in turn to the pairs of sites: 0 and 1, 0 and 2, 1 and 2, 0 and 3, and so on.
-	RoundTrips []time.Duration `json:"round_trips"`
+	RoundTrips []time.Duration `json:"round_trips_ns"`
 
 	// LocalRate, if set, makes hosts pull scenes from their own site's filers too, over Paths of this rate with queues of LocalQueue.
 	LocalRate  float64       `json:"local_rate"`
-	LocalQueue time.Duration `json:"local_queue"`
+	LocalQueue time.Duration `json:"local_queue_ns"`
 
 	// Length sets the sizes: the busiest trunk needs about this long for the scenes, and half of it for each other phase.
-	Length      time.Duration `json:"length"`
+	Length      time.Duration `json:"length_ns"`
 	Connections int           `json:"connections"` // the most that one job uses at once
 }
 
