@@ -93,7 +93,7 @@ func (f *farm) runPhase(name plan.Phase, first bool) Outcome {
 		outage.After = 0
 	}
 	p := &phase{farm: f, Outcome: Outcome{Phase: name}}
-	p.Limit, p.busiest = f.Farm.Limit(jobs, outage)
+	p.Limit, p.busiest = f.Limit(jobs, outage)
 	p.disturb(outage)
 	f.World.Run(pause)
 
