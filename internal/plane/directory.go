@@ -14,6 +14,7 @@ import (
 	"laneway/internal/replies"
 	"laneway/internal/single"
 	"laneway/internal/tail"
+	"laneway/internal/withhold"
 )
 
 // peer is what outlives any one of a host's tunnels.
@@ -30,6 +31,7 @@ type peer struct {
 	ways     hop.Ways[*Relay]
 	// bypassEnds is mono.Never during a Bypass, and afterwards when its last reset is due.
 	bypassEnds mono.Instant
+	retries    withhold.Pace // belongs to whoever runs Expire
 }
 
 // directory says which tunnel carries data to each overlay address, and has their gates.

@@ -123,7 +123,20 @@ type withheldSender struct {
 	queue *Ingress
 }
 
-func (s withheldSender) Send(reads [][]byte, now mono.Time) { s.admitAll(s.queue, reads, now) }
+func (s withheldSender) Send(flow packet.Flow, reads [][]byte, retry bool, now mono.Time) {
+	if retry {
+		s.queue.flowOf(&flow).tails.Retries()
+	}
+	s.admitAll(s.queue, reads, now)
+}
+
+func (s withheldSender) Turn(flow packet.Flow, now mono.Time) mono.Time {
+	via, _, _ := s.plane.routes.Load().Lookup(&flow)
+	if t := s.plane.peers.primary(via); t != nil {
+		return t.peer.retries.Turn(now)
+	}
+	return now
+}
 
 // Reaches is true once the flow's peer has been heard, another gateway can stand in, or its route is gone.
 func (s withheldSender) Reaches(flow packet.Flow, w *withhold.Segment[hearing], now mono.Time) bool {

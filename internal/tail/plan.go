@@ -45,10 +45,14 @@ type Flow struct {
 	postIdle int    // how many more of its packets leave a tail
 	resumed  bool   // its last silence toward a Nebula peer ended with data, as TCP's retries do
 	sentTo   uint32 // the TCP sequence number at which its last packet to a Nebula peer ended
+	retries  bool   // its next packet is a retry that has been withheld
 }
 
 // Waits says that a packet may leave later, with a tail that the next must replace.
 func (f *Flow) Waits() { f.postIdle = postIdlePackets }
+
+// Retries says that the next packet is a retry which TCP will not repeat for seconds.
+func (f *Flow) Retries() { f.postIdle, f.retries = postIdlePackets, true }
 
 // ForLaneway takes each packet for a Laneway peer, with the time since the last, and whether it is long enough to be sliced.
 func (f *Flow) ForLaneway(s *offload.Super, silence time.Duration, sliced bool) Plan {
@@ -81,6 +85,8 @@ func (f *Flow) ForNebula(s *offload.Super, silence time.Duration) Plan {
 }
 
 func (f *Flow) plan(s *offload.Super, silence time.Duration, weight int) Plan {
+	retry := f.retries
+	f.retries = false
 	if silence >= idleGap {
 		f.postIdle = postIdlePackets
 	}
@@ -91,6 +97,8 @@ func (f *Flow) plan(s *offload.Super, silence time.Duration, weight int) Plan {
 	switch {
 	case f.postIdle == 0 || s.Info.FirstFragment:
 		return Dropped
+	case retry:
+		return Retry
 	case f.resumed && s.HasPayload():
 		return Awaited
 	}

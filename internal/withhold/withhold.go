@@ -7,7 +7,9 @@ package withhold
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"laneway/internal/mono"
@@ -129,32 +131,55 @@ type Sender[H any] interface {
 	Full() bool
 	// Reaches reports whether a segment need wait no longer.
 	Reaches(packet.Flow, *Segment[H], mono.Time) bool
-	// Send takes the packets of a flow whose wait is over.
-	Send([][]byte, mono.Time)
+	// Turn returns when a flow's peer can take another retry. If that is now, the turn is used up.
+	Turn(packet.Flow, mono.Time) mono.Time
+	// Send takes the packets of a flow whose wait is over. The first is a retry, or else an update.
+	Send(flow packet.Flow, reads [][]byte, retry bool, now mono.Time)
 }
 
 // Review sends the segments whose peers have been heard. It returns when it is next due, and how many packets it has dropped.
 // If the host is stopping it sends every update, and leaves the retries to Save.
 func (q *Queue[H]) Review(sender Sender[H], stopping bool, now mono.Time) (due mono.Time, dropped int) {
 	due = mono.Never
+	var ready []packet.Flow
 	for flow, s := range q.waiting {
 		switch age := now.Sub(s.Read); {
 		case s.retry && stopping:
 		case s.retry && age > memory: // its connection has ended, or another would have replaced it
 			delete(q.waiting, flow)
 			dropped += len(s.reads)
-		case sender.Full():
-			due = now
 		case stopping || age > updateLife || sender.Reaches(flow, s, now):
-			delete(q.shut, flow)
-			delete(q.waiting, flow)
-			sender.Send(s.reads, now)
+			ready = append(ready, flow)
 		default:
 			due = min(due, now.Add(min(max(age/checks, FirstCheck), maxCheck)))
 		}
 	}
+	slices.SortFunc(ready, func(a, b packet.Flow) int {
+		return cmp.Or(cmp.Compare(q.waiting[a].Read, q.waiting[b].Read), cmp.Compare(a.SrcPort, b.SrcPort), cmp.Compare(a.DstPort, b.DstPort))
+	})
+	for _, flow := range ready {
+		if sender.Full() {
+			due = now
+			break
+		}
+		due = min(due, q.release(flow, sender, now))
+	}
 	q.waiting = orNil(q.waiting)
 	return due, dropped
+}
+
+// release sends a segment and returns mono.Never, or returns its turn. Each retry sets off a flight, and many at once would overflow the path's queue.
+func (q *Queue[H]) release(flow packet.Flow, sender Sender[H], now mono.Time) mono.Time {
+	s := q.waiting[flow]
+	if s.retry {
+		if turn := sender.Turn(flow, now); turn > now {
+			return turn
+		}
+	}
+	delete(q.shut, flow)
+	delete(q.waiting, flow)
+	sender.Send(flow, s.reads, s.retry, now)
+	return mono.Never
 }
 
 // Sweep forgets the flows that have long been silent.

@@ -123,3 +123,19 @@ and the retry leaves once, on whichever tunnel then works. It is handed over at 
 **Wrong guess:** that only the withheld retry teaches a long round trip. The timeouts reached the length of the whole outage with the ICMP too. In two traced runs, all 32 resumed within 0.2 s, and `ss` then showed why they stopped.
 A retry is often a duplicate, as only its acknowledgement was lost. The answer to it echoes a timestamp from before the outage, so Linux measures a round trip of 20 s, takes the timeout for spurious, and counts the rest of the flight as still on its way. BBR's window of 4 is then full until the tail-loss probe, two smoothed round trips later.
 By reading, that happens with no tunnel too. The stalls of 10 s and more were not traced.
+
+### Many retries left at once, and some were lost
+
+Tracing those long stalls showed a fault of the new cure. In 5 of 12 runs with CUBIC, 1 to 13 of the 32 connections waited for their own timer. Their retries left in one burst, the flights that the first ones set off filled the base path's queue, and the busy flows pushed the lost ones' tails out of the peer's 32. The ICMP had hidden such losses, as another retry came within 2 s.
+
+**Fix** (`withhold/pace.go`). Retries leave for a peer 10 ms apart, and ever faster. Their tails are the last to make room. In the simulation, 100 transfers on paths of 20 Mbit/s with 10 ms of queue were cut off for about 16 s.
+
+| Transfers that had not resumed after 3 s, in six seeds | To a Laneway | To a Nebula |
+|---|---|---|
+| The ICMP | 2 to 7 | 14 to 41 |
+| Tails that stay, and retries 2 ms apart | 0 to 21 | 0 |
+| The same, with 256 tails | 0 to 63 | 0 to 1 |
+| 8 ms apart | 0 | 0 |
+| From 10 ms apart, in 16 seeds. **Kept,** as 8 ms would take a thousand connections 8 s | 0 to 2 | 0 to 1 |
+
+On the real kernel, 3 of 384 connections then took over 3 s to resume, against 32 before, and none with the ICMP. `TestManyTransfersResumeInTimeAfterAnOutage` holds it.
