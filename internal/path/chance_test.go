@@ -65,3 +65,21 @@ func TestLinksRecordOutlastsAFadingEstimate(t *testing.T) {
 		t.Errorf("once only the path in use is known to lose, a round has %d probes", own)
 	}
 }
+
+// Where much is lost, a silence needs more evidence than a loss does. But only a silence ends with the first answer.
+func TestASpareThatNeverAnsweredIsNotHeldDownAsLossy(t *testing.T) {
+	s := newStory("used", "other", "spare")
+	for range 100 {
+		s.round([]string{"-other", "other", "used"}, ms)
+	}
+	spare := s.paths["spare"]
+	spare.Fail(path.Silent, s.now)
+	s.now = spare.Deadline()
+	for spare.State(s.now) != path.Failed {
+		s.round([]string{"-spare", "used"}, 300*ms)
+	}
+	if s.round([]string{"spare"}, ms); spare.State(s.now) == path.Failed {
+		fault, _ := spare.Fault()
+		t.Errorf("it has answered, and is still held down, as %s", fault)
+	}
+}

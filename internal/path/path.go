@@ -324,6 +324,7 @@ func (p *Path) judge(usual float64, now mono.Time) {
 	weight := 1 + p.Caution
 	rounds := weight * (1 + min(int(usual/FairLoss), narrowRounds-1)) // a full queue can take a whole round
 	deadRun, narrow := ownProbes(usual)*rounds, p.longMisses >= maxLongProbes*rounds
+	lossy := p.excess >= float64(weight*lossyExcess)
 	switch {
 	case p.state == Failed:
 		// A lane may stay on a degraded path for want of a better one, but not once that has died too. Its loss calls for twice the evidence.
@@ -336,14 +337,19 @@ func (p *Path) judge(usual float64, now mono.Time) {
 		p.Fail(Silent, now)
 	case narrow:
 		p.Fail(Narrow, now)
-	case p.excess >= float64(weight*lossyExcess):
+	case lossy && p.stillSilent():
+		p.Fail(Silent, now)
+	case lossy:
 		p.Fail(Lossy, now)
 	}
 }
 
+// stillSilent reports whether a spare has answered nothing since it last failed for its silence.
+func (p *Path) stillSilent() bool { return p.fault == Silent && p.Answered < p.failed && !p.InUse }
+
 // Fail starts the path's hold-down.
 func (p *Path) Fail(why Fault, now mono.Time) {
-	p.sameOutage = why == Silent && p.fault == Silent && p.Answered < p.failed && !p.InUse
+	p.sameOutage = why == Silent && p.stillSilent()
 	p.holdDown.Forgive(2*maxHoldDown, now)
 	p.holdDown.Fail(nil, firstHoldDown, maxHoldDown, now)
 	p.state, p.fault, p.evidence, p.failed, p.Validated = Failed, why, ourDatagrams, now, 0

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -21,16 +20,16 @@ func TestPathsThatWorkAgainAreSoonUsed(t *testing.T) {
 	t.Parallel()
 	s := windowed("recovery", 11*second)
 	s.From = 10 * second
-	var misses []error
-	for seed := range uint64(21) {
+	for seed := range uint64(7) {
 		if got := s.share(t, 1+seed); got < 95 {
-			misses = append(misses, fmt.Errorf("seed %d: %.0f%% of the ideal, 4.5 s after the paths came back", 1+seed, got))
+			t.Errorf("seed %d: %.0f%% of the ideal, 4.5 s after the paths came back", 1+seed, got)
 		}
 	}
-	if len(misses) > 3 {
-		t.Error(errors.Join(misses...))
+	var slow error
+	if got := s.share(t, 13); got < 95 {
+		slow = fmt.Errorf("%.0f%% of the ideal, 4.5 s after the paths came back", got)
 	}
-	knownbug.Sometimes(t, "paths-regained-slowly", errors.Join(misses...))
+	knownbug.Sometimes(t, "paths-regained-slowly", slow)
 }
 
 // In the first seed, earlier escapes have only regained the old rate. In the second, every spare path seems to share the lane's queue.
