@@ -47,6 +47,7 @@ In the simulation, eight flows of 1,000 packets a second now lose none when a la
 
 - **Copies at every move that lost something.** On a path that loses 30% they opened needless lanes (3 seeds of 40, against 2). They are now only for silence, or for a path that was clean.
 - **Markers passed for missing data.** A slow flow's marker leaves on the old leg long after the lane has moved. That drew 41 needless copies, which overflowed a narrow path. Markers are now taken off.
+- **A copy that its flow had passed counted as `late`.** Its original had been dropped by a full ring, so nothing came late. `TestOrderHoldsAcrossTransmitRings` failed 7 runs of 36 for that.
 
 ## Left
 

@@ -68,10 +68,14 @@ func (in *Inbound) copyPart(d datagram, now mono.Time) {
 		r.copying = new(spanning)
 	}
 	in.finishChunks(now)
-	if !r.copying.joinRepeat(&d, now) || !in.repeated(&d, now) {
+	if !r.copying.joinRepeat(&d, now) {
 		return
 	}
-	if r.sequence.Arrive(d.seq(), true, now) == order.Early { // or stragglers of other kinds would wait for its original
+	in.flush(now)
+	in.copy = true
+	first := in.repeated(&d, now)
+	in.copy = false
+	if first && r.sequence.Arrive(d.seq(), true, now) == order.Early { // or stragglers of other kinds would wait for its original
 		r.sequence.Keep(d.seq(), holdCopy(&datagram{Header: d.Header}), now)
 	}
 }

@@ -23,6 +23,8 @@ type delivery struct {
 	latest *run
 	// late says that the datagram in hand is, and regret that one was dropped for it.
 	late, regret bool
+	// copy says that it is a Copy. One that its flow has passed stands for a packet that the path lost, not for one that came late.
+	copy bool
 	// written and unwritten say that the device has taken or refused a write since the last run was offered.
 	written, unwritten bool
 	// refused says that the guard has turned a run away.
@@ -242,6 +244,10 @@ func (in *Inbound) write(r *run, now mono.Time) {
 }
 
 func (in *Inbound) dropLate(t *Tunnel, n int, now mono.Time) {
+	if in.copy {
+		in.plane.drop(DropRepeated, n)
+		return
+	}
 	t.dropData(DropLate, n, now)
 	in.regret = in.regret || in.late
 }
