@@ -105,34 +105,43 @@ func (d *Device) owns(e entry) bool { return e.link == d.Index() }
 
 // place gives r its entry, and reports whether it had none. fresh says that r has just come into the config.
 func (d *Device) place(r *route, t *table, fresh bool) (added bool, err error) {
+	var rival entry // the first of the host's that has r's prefix and metric
 	equals := t.at(r.id())
-	host := slices.IndexFunc(equals, func(e entry) bool { return !d.owns(e) })
-	if r.prefix.Addr().Is6() {
-		r.raised = (r.raised || host >= 0) && slices.ContainsFunc(t.at(routeID{r.prefix, r.metric - 1}), d.owns)
+	if i := slices.IndexFunc(equals, func(e entry) bool { return !d.owns(e) }); i >= 0 {
+		rival = equals[i]
 	}
-	yields := host >= 0 && equals[host].connected && !r.source.IsValid()
+	contested, yields := rival != entry{}, rival.connected && !r.source.IsValid()
+	if r.prefix.Addr().Is6() {
+		r.raised = (r.raised || contested) && slices.ContainsFunc(t.at(routeID{r.prefix, r.metric - 1}), d.owns)
+	}
 	here := t.at(r.entryID())
 	ours := slices.IndexFunc(here, d.owns)
-	if ours < 0 && host >= 0 && !yields && !fresh && equals[host].nextHop != r.covers {
+	// If ours has only been deleted, what shows is the route that it covered.
+	replaced := ours < 0 && contested && rival.nextHop != r.covers
+	if replaced && !yields && !fresh {
 		return false, errTaken
 	}
-	if r.covers = (nextHop{}); host >= 0 {
-		r.covers = equals[host].nextHop
-	}
+	r.covers = rival.nextHop
 	if ours < 0 {
-		return d.add(r, yields || host < 0)
+		return d.add(r, yields || !contested)
 	}
 	want, first := d.toNetlink(*r), ours == 0
-	switch outdated := fresh || here[ours].mtu != want.MTU || here[ours].advMSS != want.AdvMSS; {
-	case first && !yields && outdated:
+	outdated := fresh || here[ours].mtu != want.MTU || here[ours].advMSS != want.AdvMSS
+	switch {
+	case first && yields, !first && outdated: // a replacement would take the first
+		return false, d.addAgain(r, yields)
+	case outdated:
 		return false, d.netlink.RouteReplace(want)
-	case first && yields || !first && outdated: // a replacement would take the first
-		if err := d.netlink.RouteDel(&netlink.Route{LinkIndex: d.Index(), Dst: want.Dst, Priority: want.Priority, Scope: netlink.SCOPE_NOWHERE}); err != nil {
-			return false, err
-		}
-		_, err = d.add(r, yields)
 	}
-	return false, err
+	return false, nil
+}
+
+func (d *Device) addAgain(r *route, behind bool) error {
+	if err := d.netlink.RouteDel(&netlink.Route{LinkIndex: d.Index(), Dst: toIPNet(r.prefix), Priority: r.entryID().metric, Scope: netlink.SCOPE_NOWHERE}); err != nil {
+		return err
+	}
+	_, err := d.add(r, behind)
+	return err
 }
 
 // add makes an entry for r, behind its equals or ahead of them.
