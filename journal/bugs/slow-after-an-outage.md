@@ -1,6 +1,6 @@
 # Partly open: a flow can wait over 3 s after a host's outage has ended
 
-> **Open: flows take over 3 s to resume.** After an outage TCP waits out its own timeouts if its host runs Nebula or had no daemon, or if its reader's runs Nebula and had shut the window. Bulk transfers resume at once after an outage of 10 s or more, but can then stall again for seconds, mostly with BBR.
+> **Open: flows take over 3 s to resume.** After an outage TCP waits out its own timeouts if its host runs Nebula or had no daemon, or if its reader's runs Nebula and had shut the window. Bulk transfers resume at once after an outage of 10 s or more, but some can then stall again for as long.
 
 **Found by** earlier chaos runs ([the fourth closing check](../checks/closing-check-4.md)): TCP waited up to 4.5 s between Laneway hosts and 9.4 s with Nebula, and UDP 0.6 and 1.3 s. CI allowed 60 s and said nothing.
 
@@ -139,3 +139,17 @@ Tracing those long stalls showed a fault of the new cure. In 5 of 12 runs with C
 | From 10 ms apart, in 16 seeds. **Kept,** as 8 ms would take a thousand connections 8 s | 0 to 2 | 0 to 1 |
 
 On the real kernel, 3 of 384 connections then took over 3 s to resume, against 32 before, and none with the ICMP. `TestManyTransfersResumeInTimeAfterAnOutage` holds it.
+
+### What the new cure still costs
+
+Batches of 12 runs with CUBIC shared four busy cores, with cuts of 14 to 17 s. **A long stall of some connection is more common than with the ICMP,** whose cure was a wrong answer and this only a slow one.
+
+| | Runs in which some connection of 32 stalled for over 3 s |
+|---|---|
+| The ICMP (e3a2b90a) | 1 of 24 |
+| Withheld, from 10 ms apart | 11 of 24 |
+| Withheld, from 50 ms apart and rising faster. Not kept | 9 of 24 |
+
+The builds also differ in other work on windows, which was not taken apart. Five of the 11 runs had a retry that was lost. In the others `ss` shows holes with many segments acknowledged above them, none marked as lost, and a timeout of 16 s running.
+The guess is that Linux's undo of a "spurious" timeout clears those marks, and RACK then no longer sees the segments. One run with the ICMP showed the same. Why it is rarer there is not known.
+**Next,** try the refusal in the device from the table of options: it alone keeps both the timeout short and the error away.
