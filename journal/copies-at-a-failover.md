@@ -11,8 +11,8 @@ The renewal was innocent. To find out, the test was run while something was stop
 | Everything | 0 of 8 | | Not run |
 | One daemon | 0 of 8 | | Not run |
 | One thread of a daemon | Not run | | 0 of 8 |
-| The lab's whole network | 11 of 26 | 1 to 33 | 0 of 19 |
-| **One thread of the lab, and so some paths** | 13 of 15 | 10 to 617 | 3 of 12, with 1 or 2 |
+| The lab's whole network | 11 of 26 | 1 to 33 | 1 of 12, with 2 |
+| **One thread of the lab, and so some paths** | 13 of 15 | 10 to 617 | 0 of 12 |
 
 One run in the last row gave 580 and 176, with gaps of 307 and 310 ms. So a path stalls while others run, is rightly left after about 180 ms, and brings its packets after the flow has gone on without them.
 The brief allows that loss. But a path that dies loses the same 180 ms, and nothing repairs UDP.
@@ -51,4 +51,4 @@ In the simulation, eight flows of 1,000 packets a second now lose none when a la
 
 ## Left
 
-The one or two datagrams of the table's last cell were not traced. Copies are sent once, so they are lost if the new path stalls too.
+Copies at failovers alone left 2 of 8 runs losing up to 18 when one thread stalled, and a build between that and the last 3 of 12, with 1 or 2. Those, and the two in the table, were not traced. Copies are sent once, so they are lost if the new path stalls too.
