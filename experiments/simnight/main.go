@@ -67,6 +67,8 @@ func command() *cobra.Command {
 	f.IntVar(&n.Outage.Paths, "dead", 0, "paths of each trunk that die in the first phase")
 	f.DurationVar(&n.Outage.After, "dead-after", 3*time.Second, "when they die")
 	f.DurationVar(&n.Freeze, "freeze", 0, "each host stops for about this long at a time, a sixth of the time")
+	f.DurationVar(&n.Wait, "wait", 0, "each render host's daemon waits about this long for a core, over and over")
+	f.DurationVar(&n.Skew, "skew", 0, "the last path is this much longer than the first, each way")
 	f.BoolVarP(&o.verbose, "verbose", "v", false, "run only the first seed, with a timeline")
 	f.StringVar(&o.profile, "profile", "", "write a CPU profile to this file")
 	return cmd

@@ -20,7 +20,9 @@ type Status struct {
 	Peers  []Peer    `json:"peers"`  // by name, with numbers in their natural order
 	// Pending lists the handshakes that this host began and nobody has answered, until a minute after they time out.
 	Pending []Pending `json:"pending"`
-	Totals  Totals    `json:"totals"`
+	// Trunks lists those that have a crowd.
+	Trunks []Trunk `json:"trunks"`
+	Totals Totals  `json:"totals"`
 	// Drops counts discarded packets since the start, with every reason present.
 	Drops map[string]uint64 `json:"drops"`
 	// Counters holds the other running totals, such as handshakes and failovers.

@@ -32,6 +32,9 @@ or its relay. LANES counts the lanes that are up beside the base tunnel; "idle"
 means that they will open when the pair gets busy. HEARD is the time since the
 peer's last packet.
 
+A TRUNK is the paths to a group of peers, and is listed while many of them are
+busy. HOSTS share its BUDGET equally, and QUEUE is their mean wait on the way.
+
 With PEER, a name or an overlay address, watch its traffic for half a second and
 say what limits it, with the fix. Then show each lane and the latest moves.
 QUEUE is the delay above the least seen on that path. LOSS OUT is of what this
@@ -69,6 +72,7 @@ func drawStatus(p *page, s *api.Status, peers []api.Peer) {
 	drawHost(p, s)
 	p.line()
 	drawLinks(p, s.Host.Links)
+	drawTrunks(p, s.Trunks)
 	drawHealth(p, s.Health)
 	p.line()
 	var troubled, others [][]span

@@ -83,6 +83,7 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 	s.Host.NAT = describeNAT(nat, b.settings.current.Load().cfg)
 	addMesh(s, stats)
 	addPlane(s, p.plane.Stats())
+	s.Trunks = describeTrunks(p.plane.Trunks(now))
 
 	rules := p.firewall.Stats()
 	s.Host.RulesHash = rules.RulesHash
@@ -182,6 +183,7 @@ func addPlane(s *api.Status, stats plane.Stats) {
 		s.Drops[plane.Drop(reason).String()] = n
 	}
 	s.Tables["plane_peers"] = stats.Peers
+	s.Tables["trunks"] = stats.Trunks
 	s.Tables["indexes"] = stats.Indexes
 	s.Tables["relay_indexes"] = stats.RelayIndexes
 	s.Tables["waiting_packets"] = stats.WaitingPackets

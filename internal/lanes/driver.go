@@ -36,6 +36,7 @@ type driver struct {
 	frameProber frameProber
 	failover    failover
 	survey      survey
+	trunkWatch  trunkWatch
 	reporter    reporter
 }
 
@@ -52,6 +53,7 @@ func (k *driver) join() {
 	k.frameProber = frameProber{env: &k.env, prover: &k.prover}
 	k.failover = failover{env: &k.env, mtuSearch: &k.mtuSearch, pairs: &k.pairs, prover: &k.prover, puncher: &k.puncher, senderWatch: &k.senderWatch}
 	k.survey = survey{env: &k.env, pairs: &k.pairs, prover: &k.prover, puncher: &k.puncher}
+	k.trunkWatch = trunkWatch{env: &k.env, pairs: &k.pairs, prover: &k.prover}
 	k.reporter = reporter{env: &k.env, puncher: &k.puncher, survey: &k.survey}
 }
 
@@ -109,7 +111,13 @@ func (k *driver) step(now mono.Time) mono.Time {
 	k.keepRecord(now)
 	expiry, streamEnd := k.manager.Expire(now), k.senderWatch.watchStream(now)
 	next := min(expiry, k.senderWatch.showAddress(now), k.endPings(now), k.negotiate(now), k.keepalives.keepLanesAlive(now), k.failover.manage(now))
-	next = min(next, k.survey.optimise(now), k.summary.summarise(now))
+	if k.trunkWatch.locate(now); k.tunnel.Rationed(now) {
+		k.scheduler = nil
+		k.trunkWatch.balance(now)
+	} else {
+		next = min(next, k.survey.optimise(now))
+	}
+	next = min(next, k.summary.summarise(now))
 	k.publish(now)
 	next, k.idleDue = min(next, k.nextTick, k.echoes.deadline()), 0
 	if moving && k.nextTick == mono.Never && len(k.lanes) == 1 && !k.relayed() && k.manager.Phase() == path.Idle && k.pairs.onCheapestPair() {

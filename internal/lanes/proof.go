@@ -12,8 +12,11 @@ type prover struct {
 }
 
 // worthTheRisk reports whether a slow transfer may take a lane that is not proved. Those that crowd the base until it drops their packets have little to lose.
-// But if the host's other tunnels are what fills it, they fill the lane's path too.
+// But if the host's other tunnels are what fills it, they fill the lane's path too. Under a trunk's budget every transfer is repaired, and takes the risk.
 func (pv *prover) worthTheRisk(l *lane, now mono.Time) bool {
+	if pv.tunnel.Rationed(now) {
+		return l.number != 0 && l.path.Wide(now)
+	}
 	return l.number != 0 && pv.lanes[0].loss() > path.FairLoss && !pv.share.crowded() && l.path.Wide(now) && l.path.Stable(now)
 }
 

@@ -5,7 +5,7 @@ import "laneway/internal/mono"
 // directStreams tells the plane how to use streams. They outlive tunnels, so only a primary that has heard its peer's Hello has a say.
 func (k *driver) directStreams(now mono.Time) {
 	if peer := &k.greeting.peer; k.tunnel.Primary() && peer.Serial != 0 {
-		if k.hasCrowd() {
+		if k.hasCrowd(now) {
 			k.demand.crowdedUntil = now.Add(slowInterval) // as each change costs a leg what it has measured
 		}
 		k.tunnel.SetStreams(k.host.Streams && peer.Streams)
@@ -15,6 +15,6 @@ func (k *driver) directStreams(now mono.Time) {
 
 // hasCrowd reports whether either host has many busy peers, or the peer is so late that it has asked for fewer reports.
 // A tunnel does not escape a crowd of transfers by taking more than its share.
-func (k *driver) hasCrowd() bool {
-	return k.share.crowded() || k.share.total.sending >= 2*promptTunnels || k.delay.peer > 0
+func (k *driver) hasCrowd(now mono.Time) bool {
+	return k.tunnel.Rationed(now) || k.share.crowded() || k.share.total.sending >= 2*promptTunnels || k.delay.peer > 0
 }

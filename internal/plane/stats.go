@@ -111,7 +111,7 @@ type Stats struct {
 	Traffic
 	Drops [NumDrops]uint64
 
-	Peers int
+	Peers, Trunks int
 	// Indexes counts tunnels and their lanes, and RelayIndexes relay entries.
 	Indexes, RelayIndexes int
 	// WaitingPackets wait for a handshake.
@@ -149,7 +149,7 @@ func (p *Plane) Stats() Stats {
 	channels, heldFrames := p.frameGuard.Size()
 	s.InboundFlows, s.HeldBytes = s.InboundFlows+channels, s.HeldBytes+heldFrames
 	s.StreamBytesOut, s.StreamBytesIn, s.Repaired = p.streams.kept.Used(), p.streams.held.Used(), p.streams.repaired.Load()
-	s.HeldPackets = p.timers.held()
+	s.HeldPackets, s.Trunks = p.timers.held(), p.streams.trunks.Len()
 	return s
 }
 

@@ -11,6 +11,7 @@ import (
 	"laneway/internal/repair"
 	"laneway/internal/stripe"
 	"laneway/internal/train"
+	"laneway/internal/trunk"
 )
 
 // A TCP transfer to a peer that has agreed to it crosses as a stream (package repair). Its packets wait for their leg's window, and
@@ -28,6 +29,7 @@ type peerStreams struct {
 	awaiting map[legName]*legWindow
 	kept     repair.Share
 	trains   train.Host
+	trunk    trunk.Peer[*legWindow]
 	hostWait hostWait
 	from     repair.Receiver
 }
@@ -117,6 +119,7 @@ func (o *Outbound) forward(it *item, f *flow, now mono.Time) {
 		o.assign(it, f)
 		return
 	}
+	o.plane.streams.trunks.Offer(&f.tunnel.peer.streams.trunk, len(it.Data), now)
 	o.touchStripe(f)
 	if it.SliceSegment() != 0 {
 		o.push(f, o.pages.record(&it.Super), it.Segments(), now)

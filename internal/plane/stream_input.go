@@ -63,7 +63,7 @@ func (w *writer) applyInput() {
 		w.lockStreams(ps)
 		if lw := ps.awaiting[legName{a.lane, a.Leg}]; lw != nil {
 			lw.planning = true
-			lw.Acknowledge(&a.Ack, a.at)
+			lw.acknowledge(a)
 			rtt, _ := lw.Window.RTT()
 			ps.hostWait.note(a.Held+a.at.Sub(a.stamp), rtt)
 			w.touch(lw)

@@ -17,6 +17,8 @@ type streamReader struct {
 	chunks datagram
 	count  uint64
 	asks   bool
+	// lastChunk is the header of the last of them.
+	lastChunk wire.ChunkHeader
 	// stream is locked, and its packets are the only ones in the open runs.
 	stream     *repair.Reassembly
 	generation uint64
@@ -63,7 +65,7 @@ func (in *Inbound) chunk(d *datagram, now mono.Time) {
 		*c = *d
 		c.more = 0 // count has them
 	}
-	in.count, in.asks = in.count+uint64(d.count()), in.asks || d.chunk.Asks()
+	in.count, in.asks, in.lastChunk = in.count+uint64(d.count()), in.asks || d.chunk.Asks(), d.chunk
 }
 
 // takeChunks gives the chunks in hand to their stream.
@@ -89,6 +91,7 @@ func (in *Inbound) takeChunks(now mono.Time) {
 		in.plane.Overflows.Overflow(bound.RepairBytes)
 		return
 	}
+	in.grant(seq, asks, marked, now)
 	r.acks.Chunks(seq, seq+count, marked, asks, d.stamp, now)
 	in.readStream(inTurn, marked, now)
 	for span, ok := in.stream.Pop(); ok; span, ok = in.stream.Pop() {

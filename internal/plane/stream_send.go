@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/repair"
+	"laneway/internal/trunk"
 	"laneway/internal/window"
 	"laneway/internal/wire"
 )
@@ -22,6 +23,7 @@ type legWindow struct {
 	repair.Leg
 	sender *sender
 	timer  streamTimer
+	claim  trunk.Claim[*legWindow]
 	// planning says that a plan is under way or about to be, and will set the timer.
 	planning bool
 }
@@ -38,6 +40,8 @@ type streamWriter struct {
 type plannedBatch struct {
 	repair.Batch
 	into *sendBatch
+	// expected, unless 0, is when the last would arrive by an empty path.
+	expected mono.Time
 }
 
 // openWindow returns s's window, which is made for its first stream. The caller holds peerStreams.mu.
@@ -46,6 +50,7 @@ func (s *sender) openWindow() *legWindow {
 	if lw == nil {
 		lw = &legWindow{sender: s}
 		lw.Path, lw.Wake, lw.Trains.Host = s.path, lw.wake, &lw.streams().trains
+		lw.claim.Leg, lw.claim.Peer = lw, &lw.streams().trunk
 		s.window.Store(lw)
 	}
 	return lw
@@ -59,11 +64,15 @@ func (lw *legWindow) wake(now mono.Time) {
 	}
 }
 
-func (lw *legWindow) setTimer(at mono.Time) {
-	if at != mono.Never {
-		at += (paceGrid - at%paceGrid) % paceGrid
+func onPaceGrid(at mono.Time) mono.Time {
+	if at == mono.Never {
+		return at
 	}
-	lw.sender.lane.tunnel.plane.setTimer(&lw.timer, lw, at, lw.SendsTrains())
+	return at + (paceGrid-at%paceGrid)%paceGrid
+}
+
+func (lw *legWindow) setTimer(at mono.Time) {
+	lw.sender.lane.tunnel.plane.setTimer(&lw.timer, lw, onPaceGrid(at), lw.SendsTrains())
 }
 
 func (w *writer) touch(lw *legWindow) {
@@ -77,22 +86,22 @@ func (w *writer) planStreams() {
 	w.applyInput()
 	for _, lw := range w.touched {
 		w.lockStreams(lw.streams())
-		w.plan(lw, w.io.Now())
+		w.plan(lw, 0, w.io.Now())
 	}
+	w.planTurns()
 	w.lockStreams(nil)
 	clear(w.touched)
 	w.touched = w.touched[:0]
 }
 
-// plan is planStreams for one leg, whose lock the caller holds.
-func (w *writer) plan(lw *legWindow, now mono.Time) {
+// plan is planStreams for one leg, whose lock the caller holds. It may have a turn of so many bytes on its trunk.
+func (w *writer) plan(lw *legWindow, turn int, now mono.Time) {
 	lw.planning = true
 	if lw.sender.over() {
 		lw.evacuate(now)
 	}
-	lw.SetCrowded(lw.streams().crowded.Load(), now)
 	b := w.nextPlanned()
-	next := lw.Plan(&b.Batch, lw.sender.mtu(), now)
+	next := lw.planRationed(b, turn, now)
 	w.reserveChunks(lw, b)
 	lw.planning = false
 	lw.setTimer(next)
@@ -162,17 +171,17 @@ func (w *writer) sendStreams(now mono.Time) {
 	for i := range w.planned {
 		b := &w.planned[i]
 		if c := b.into; c != nil {
-			w.sealChunks(&b.Batch, c)
+			w.sealChunks(b, c)
 			c.leg.lane.noteSent(c, now)
 			w.submit(c.leg, c, now)
 		}
 		b.Reset()
-		b.into = nil
+		b.into, b.expected = nil, 0
 	}
 	w.planned = w.planned[:0]
 }
 
-func (w *writer) sealChunks(b *repair.Batch, c *sendBatch) {
+func (w *writer) sealChunks(b *plannedBatch, c *sendBatch) {
 	const clearLen = wire.HeaderLen + wire.ChunkHeaderLen
 	s, seq := c.leg, c.first
 	c.Data = slices.Grow(c.Data, b.SealedLen())
@@ -187,6 +196,9 @@ func (w *writer) sealChunks(b *repair.Batch, c *sendBatch) {
 		for done := 0; done < burst.Size; seq++ {
 			n := min(burst.Stride, burst.Size-done)
 			chunk := flags | wire.NewChunkHeader(burst.Offset+uint64(done), burst.ECN, burst.Asks && done+n == burst.Size)
+			if b.expected != 0 && seq == c.first+uint64(b.Datagrams)-1 {
+				chunk = chunk.Expected(int64(b.expected))
+			}
 			d := binary.BigEndian.AppendUint64(h.Append(c.Extend(clearLen+n+wire.TagLen), generation|seq), uint64(chunk))
 			w.sealBehind(c, d, b.Next(d[clearLen:clearLen+n]))
 			done += n
@@ -200,13 +212,15 @@ type Window struct {
 	window.Controller
 	Open     bool
 	InFlight int
+	// Weight is as in trunk.Claim.
+	Weight float64
 	// Repaired counts the datagrams that all the lane's legs have sent in place of lost ones.
 	Repaired uint64
 }
 
 // Window may be called from any goroutine.
 func (l *Lane) Window() Window {
-	w, main := Window{Repaired: l.traffic.repaired.Load()}, l.tx.Load()
+	w, main := Window{Weight: 1, Repaired: l.traffic.repaired.Load()}, l.tx.Load()
 	if main == nil {
 		return w
 	}
@@ -214,7 +228,7 @@ func (l *Lane) Window() Window {
 	defer l.tunnel.peer.streams.mu.Unlock()
 	for _, s := range append([]*sender{main}, main.others()...) {
 		if lw := s.window.Load(); lw != nil && (!w.Open || lw.Window.Rate() > w.Rate()) {
-			w.Controller, w.Open, w.InFlight = lw.Window, true, lw.InFlight()
+			w.Controller, w.Open, w.InFlight, w.Weight = lw.Window, true, lw.InFlight(), lw.claim.Weight()
 		}
 	}
 	return w

@@ -17,6 +17,7 @@ type hostStreams struct {
 	kept, held repair.Budget
 	repaired   atomic.Uint64
 	timers     streamTimers
+	trunks     hostTrunks
 }
 
 // streamTimers is when legs must next send chunks or an Ack. Its lock is never held while one does.
@@ -153,9 +154,10 @@ func (r *receiver) expire(in *Inbound, now mono.Time) {
 }
 
 func (lw *legWindow) expire(in *Inbound, now mono.Time) {
-	lw.streams().mu.Lock()
-	in.plan(lw, max(now, in.io.Now()))
-	lw.streams().mu.Unlock()
+	in.lockStreams(lw.streams())
+	in.plan(lw, 0, max(now, in.io.Now()))
+	in.planTurns()
+	in.lockStreams(nil)
 	in.sendStreams(now)
 }
 

@@ -15,6 +15,7 @@ import (
 	"laneway/internal/ranking"
 	"laneway/internal/seal"
 	"laneway/internal/single"
+	"laneway/internal/trunk"
 	"laneway/internal/wire"
 )
 
@@ -184,6 +185,7 @@ func (p *Plane) RemoveTunnel(t *Tunnel) {
 	}
 	if p.peers.leave(t) {
 		t.peer.streams.from.Close()
+		t.Lanes().Locate(trunk.Place{})
 	}
 	if leg := t.base.tx.Load(); leg != nil {
 		leg.alertStreams()

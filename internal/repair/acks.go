@@ -11,16 +11,23 @@ import (
 const (
 	// gapAckSpacing is the least time between acknowledgements that only gaps call for. A path that reorders has many.
 	gapAckSpacing = 500 * time.Microsecond
+	// longestMiss is a train at least. A longer gap is an outage, which says nothing of a queue.
+	longestMiss = 64
 	// ackGrid lets the delayed acknowledgements of many legs share a wake-up.
 	ackGrid = wire.MaxAckDelay * 2 / 5
 )
 
 // Acks is what the receiver of a leg has to acknowledge, and when. Its zero value has nothing.
 type Acks struct {
+	// Grant goes with each.
+	Grant wire.Grant
+
 	came    ranges
 	newest  uint64
 	arrived mono.Time
 	marked  uint16
+	// asked says that the last chunk was the end of a train.
+	asked bool
 	// stream and reached are as in the next wire.Ack.
 	stream, reached uint64
 	// breaks counts the datagrams that have come out of sequence since the last Ack, which was sent at sent.
@@ -44,6 +51,19 @@ func (a *Acks) Chunks(from, to uint64, marked, asks bool, stamp, now mono.Time) 
 		a.by(now)
 	}
 	a.by(now.Add(2*ackGrid) - now%mono.Time(ackGrid))
+}
+
+// Missed is called before Chunks. It returns how many datagrams those have passed, and how many of them were cut off the end of a train.
+// One alone is not counted as that, since chance takes single datagrams too.
+func (a *Acks) Missed(from uint64, asks bool) (lost, truncated int) {
+	if n := len(a.came); n > 0 && from > a.came[n-1].To {
+		lost = int(min(from-a.came[n-1].To, longestMiss))
+	}
+	if !a.asked {
+		truncated = max(0, lost-1)
+	}
+	a.asked = asks
+	return lost, truncated
 }
 
 // Needless tells the sender to send nothing of a stream below an offset, which may be wire.Refused.
@@ -79,7 +99,7 @@ func (a *Acks) Crowded() bool { return a.breaks >= wire.MaxAckRanges/3 }
 func (a *Acks) Append(b []byte, lane uint8, leg uint16, now mono.Time) []byte {
 	ack := wire.Ack{
 		Lane: lane, Leg: leg, Newest: uint32(a.newest), Arrived: int64(a.arrived), Held: max(0, now.Sub(a.arrived)),
-		Marked: a.marked, Stream: a.stream, Reached: a.reached, Ranges: a.came,
+		Marked: a.marked, Stream: a.stream, Reached: a.reached, Ranges: a.came, Grant: a.Grant,
 	}
 	a.stream, a.reached, a.breaks, a.sent, a.due = 0, 0, 0, now, 0
 	return ack.Append(b)

@@ -79,3 +79,11 @@ func (b *Batch) Reset() {
 	clear(b.borrowed)
 	*b = Batch{Bursts: b.Bursts[:0], parts: b.parts[:0], borrowed: b.borrowed[:0]}
 }
+
+// Size returns the bytes of all its bursts.
+func (b *Batch) Size() (bytes int) {
+	for i := range b.Bursts {
+		bytes += b.Bursts[i].Size
+	}
+	return bytes
+}

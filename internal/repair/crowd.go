@@ -38,6 +38,8 @@ const (
 // SetCrowded says whether the leg's host or its peer has so many busy peers that each has a small share of the paths.
 func (l *Leg) SetCrowded(crowded bool, now mono.Time) {
 	switch measured := l.Window.Rate() > 0; {
+	case l.Trains.Rationed():
+		l.pacing = byTrains
 	case l.pacing == byTrains && (!crowded || l.Trains.Rate() > 2*train.Fast):
 		rtt, _ := l.Window.RTT()
 		l.pacing, l.Window = outgrown, window.Controller{}
@@ -55,6 +57,14 @@ func (l *Leg) SetCrowded(crowded bool, now mono.Time) {
 // SendsTrains reports whether l goes by its Trains.
 func (l *Leg) SendsTrains() bool { return l.pacing == byTrains }
 
+// AwaitingTurn counts the streams that only their trunk's turn holds back, after Plan.
+func (l *Leg) AwaitingTurn() int {
+	if !l.Trains.AwaitsTurn(l.inFlight) {
+		return 0
+	}
+	return l.turns.len()
+}
+
 // room returns how much may leave now, or else when to ask again, as window.Controller.Room does.
 func (l *Leg) room(now mono.Time) (int, mono.Time) {
 	if l.pacing == byTrains {
@@ -68,7 +78,7 @@ func (l *Leg) room(now mono.Time) (int, mono.Time) {
 func (l *Leg) quantum(stride int) int {
 	most := l.Window.Window() / 4
 	if l.pacing == byTrains {
-		most = train.Longest + stride
+		most = l.Trains.Length() + stride
 		if rate := l.Trains.Rate(); rate > 0 {
 			most = int(rate*turnTime.Seconds()) / l.turns.len()
 		}
@@ -93,7 +103,7 @@ func (l *Leg) passes(s *Stream, now mono.Time) bool {
 	if s.waitingBytes == 0 || len(s.lost)+len(s.unsent) > 0 {
 		return false
 	}
-	if s.end+uint64(s.waitingBytes) <= firstBytes {
+	if s.end+uint64(s.waitingBytes) <= firstBytes && !l.Trains.Rationed() { // a whole crowd's would overflow its trunk
 		return l.Trains.Owed(now) <= 4*train.Longest
 	}
 	return s.kept.len() == 0 && s.waitingBytes <= messageBytes && l.Trains.Owed(now) <= l.Trains.Length()*3/2

@@ -81,7 +81,8 @@ func (g *gaps) sift(list *[]gap, acked ranges, now mono.Time, came func(flight))
 }
 
 // Acknowledge takes an Ack for l, which may be old or untrue. Plan must follow.
-func (l *Leg) Acknowledge(a *wire.Ack, now mono.Time) {
+// It returns what is new, and the bytes that were cut off the ends of bursts, as Acks.Missed counts them.
+func (l *Leg) Acknowledge(a *wire.Ack, now mono.Time) (news window.Feedback, truncated int) {
 	if a.Stream != 0 {
 		for _, s := range l.Streams() {
 			if s.ID == a.Stream {
@@ -90,9 +91,8 @@ func (l *Leg) Acknowledge(a *wire.Ack, now mono.Time) {
 		}
 	}
 	if len(a.Ranges) == 0 {
-		return
+		return news, 0
 	}
-	var news window.Feedback
 	acked, g := ranges(a.Ranges), &l.gaps
 	var newest flight
 	came := func(f flight) {
@@ -114,6 +114,9 @@ func (l *Leg) Acknowledge(a *wire.Ack, now mono.Time) {
 			came(part)
 		} else {
 			g.open = append(g.open, gap{part, now})
+			if f.Size == 0 && part.behind > 0 {
+				truncated += max(0, part.Size-part.Stride)
+			}
 		}
 		if l.timeouts = 0; f.Size == 0 {
 			l.flights.pop()
@@ -130,6 +133,7 @@ func (l *Leg) Acknowledge(a *wire.Ack, now mono.Time) {
 		news.InFlight = l.inFlight
 		l.update(news, now)
 	}
+	return news, truncated
 }
 
 // reach takes the receiver's word for how far s has come. A path that dies takes the Acks of half a flight with it,

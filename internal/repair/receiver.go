@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"laneway/internal/mono"
 	"laneway/internal/wire"
@@ -31,6 +32,8 @@ type Receiver struct {
 	// floor is the highest stream that has been forgotten. None up to it may begin, or its bytes could be delivered again.
 	floor  StreamID
 	closed bool
+	// count is that of streams, for a thread that has one locked.
+	count atomic.Int32
 }
 
 // Find returns a stream. One that began on another tunnel may not begin here:
@@ -50,6 +53,9 @@ func (r *Receiver) Find(id StreamID, mayBegin bool, now mono.Time) (*Reassembly,
 	s.seen = now
 	return s, nil
 }
+
+// Len counts the streams. It takes no lock.
+func (r *Receiver) Len() int { return int(r.count.Load()) }
 
 // Mark gives a stream the marker that ends it, and reports whether that is due already. If not, TakeMarker will return it.
 // A marker for an unknown stream is dropped, as it cannot tell whether that may begin here.
@@ -76,6 +82,7 @@ func (r *Receiver) add(id StreamID) *Reassembly {
 	}
 	s := &Reassembly{share: &r.Share}
 	r.streams[id] = s
+	r.count.Add(1)
 	return s
 }
 
@@ -92,6 +99,7 @@ func (r *Receiver) forget(id StreamID) {
 	s.End()
 	r.Share.give(reassemblySize)
 	r.raiseFloor(id)
+	r.count.Add(-1)
 	if delete(r.streams, id); len(r.streams) == 0 {
 		r.streams = nil
 	}

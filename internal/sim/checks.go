@@ -78,7 +78,7 @@ func (h *Host) LanesUp(other *Host) int {
 // Empty reports whatever a host still holds, when it should hold nothing.
 func (h *Host) Empty() error {
 	m, p := h.Stats(), h.PlaneStats()
-	held := p.Peers + p.Indexes + p.RelayIndexes + p.WaitingPackets + p.OutboundFlows + p.InboundFlows + p.HeldPackets + p.HeldBytes + p.StreamBytesOut + p.StreamBytesIn
+	held := p.Peers + p.Trunks + p.Indexes + p.RelayIndexes + p.WaitingPackets + p.OutboundFlows + p.InboundFlows + p.HeldPackets + p.HeldBytes + p.StreamBytesOut + p.StreamBytesIn
 	// Addresses are remembered for a minute, to find a peer while the lighthouses are down.
 	m.Tables.Hints = 0
 	if m.Tables != (mesh.Tables{}) || m.Lanes.Links+m.Lanes.LanesUp+m.Lanes.PendingHandshakes+held != 0 {

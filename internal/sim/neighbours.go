@@ -45,3 +45,8 @@ func (w *World) AddBursts(seed uint64, from *Site, link int, rate float64, spell
 func (w *World) AddFreezes(seed uint64, h *Host, spell, gap time.Duration) {
 	w.alternate(seed, spell, gap, h.Freeze)
 }
+
+// AddPauses is AddFreezes for the daemon alone.
+func (w *World) AddPauses(seed uint64, h *Host, spell, gap time.Duration) {
+	w.alternate(seed, spell, gap, h.Pause)
+}

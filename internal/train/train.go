@@ -40,6 +40,38 @@ type Pacer struct {
 	// The last train left at sent, and owed bytes were then still to be paid for.
 	sent mono.Time
 	owed float64
+
+	// longest is a train's length under a trunk's budget, or else 0. If inTurns, only turn bytes may leave.
+	longest, turn int
+	inTurns       bool
+	// held is the seconds that the peer usually takes to acknowledge.
+	held float64
+}
+
+// Follow puts a trunk's budget in place of the pacer's own estimate, until the next call. A rate of 0 is none, and the estimate goes on from the last.
+// The rate is for the whole Host. A leg that sends inTurns may send a turn's bytes, whatever it owes.
+func (p *Pacer) Follow(rate float64, longest int, inTurns bool, turn int) {
+	if p.longest, p.inTurns, p.turn = longest, inTurns, turn; rate > 0 {
+		p.share.rate, p.share.began, p.Host.rate = max(rate, minRate), 0, max(rate, minRate)
+	}
+}
+
+// Rationed reports whether it follows a budget.
+func (p *Pacer) Rationed() bool { return p.longest > 0 }
+
+// AwaitsTurn reports whether a turn would let it send.
+func (p *Pacer) AwaitsTurn(inFlight int) bool { return p.inTurns && !p.full(inFlight) }
+
+// PutOff delays the next train, or with a negative time brings it forward.
+func (p *Pacer) PutOff(d time.Duration) { p.owed += p.Rate() * d.Seconds() }
+
+// full reports whether so much is in flight that the peer or the path must have stalled.
+func (p *Pacer) full(inFlight int) bool {
+	span := p.share.span()
+	if p.Rationed() { // the rate is not its own to raise for a peer that reads late
+		span += p.held
+	}
+	return float64(inFlight) >= 1.5*p.Rate()*span+float64(p.Length())
 }
 
 // Start forgets what the leg knew of its share. Until its first sample it has one train in flight.
@@ -60,13 +92,17 @@ func (p *Pacer) Rate() float64 { return p.share.rate / float64(max(1, p.Host.wai
 
 // Length returns that of the next train.
 func (p *Pacer) Length() int {
-	return max(shortest, int(min(Longest-p.share.shortened, cmp.Or(p.Rate()*usualGap.Seconds(), Longest))))
+	return max(shortest, int(min(cmp.Or(float64(p.longest), Longest-p.share.shortened), cmp.Or(p.Rate()*usualGap.Seconds(), Longest))))
 }
 
 // Room returns a train's length if one may leave now. Otherwise next is when to ask again, or mono.Never if only Update can make room.
 func (p *Pacer) Room(inFlight int, now mono.Time) (room int, next mono.Time) {
-	if float64(inFlight) >= 1.5*p.Rate()*p.share.span()+float64(p.Length()) {
+	if p.full(inFlight) {
 		return 0, mono.Never
+	}
+	if p.inTurns {
+		room, p.turn = min(p.turn, p.Length()), 0
+		return room, mono.Never
 	}
 	if p.share.rate > 0 && p.Owed(now) > 0 {
 		return 0, max(now+1, p.sent.Add(time.Duration(p.owed/p.repayment()*float64(time.Second))))
@@ -79,7 +115,11 @@ func (p *Pacer) repayment() float64 { return max(p.Rate(), p.owed/(2*usualGap).S
 
 // Owed returns how far ahead of its rate the leg is.
 func (p *Pacer) Owed(now mono.Time) int {
-	return int(max(p.owed-p.repayment()*now.Sub(p.sent).Seconds(), -p.Rate()*lateness.Seconds()))
+	credit := p.Rate() * lateness.Seconds()
+	if p.waiting { // a host that had to wait for a core keeps its grant
+		credit += float64(2 * p.longest)
+	}
+	return int(max(p.owed-p.repayment()*now.Sub(p.sent).Seconds(), -credit))
 }
 
 // Sent charges what has left.
@@ -91,6 +131,7 @@ func (p *Pacer) Update(f window.Feedback, queue time.Duration, now mono.Time) {
 	s.acked, s.lost = s.acked+float64(f.Acked+f.Spurious), max(0, s.lost+float64(f.Lost-f.Spurious+f.Marked*window.Datagram))
 	if f.Sent != 0 && s.acked+s.lost >= float64(p.Length())/2 {
 		s.rate = cmp.Or(s.rate, p.Host.rate)
+		p.held += (f.Held.Seconds() - p.held) / 4
 		s.judge(f.Sample, queue, now)
 		p.Host.rate = s.rate
 	}

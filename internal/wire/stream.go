@@ -34,7 +34,12 @@ func NewChunkHeader(offset uint64, ecn uint8, asks bool) ChunkHeader {
 }
 
 // Offset returns where the body lies in its stream.
-func (c ChunkHeader) Offset() uint64 { return uint64(c) & (1<<offsetBits - 1) }
+func (c ChunkHeader) Offset() uint64 {
+	if c&chunkTimed != 0 {
+		return uint64(c) & (1<<timedOffsetBits - 1)
+	}
+	return uint64(c) & (1<<offsetBits - 1)
+}
 
 // ECN returns the ECN field of the packets that the body is part of.
 func (c ChunkHeader) ECN() uint8 { return uint8(c>>offsetBits) & 3 }
@@ -94,6 +99,7 @@ type Ack struct {
 	Stream, Reached uint64
 	// Ranges has the highest sequence numbers that have come, in ascending order. None is empty, and no two touch.
 	Ranges []Range
+	Grant  Grant
 }
 
 var errAck = errors.New("acknowledgement has no such lane, or its ranges are out of order")
@@ -107,13 +113,13 @@ func (a *Ack) Append(b []byte) []byte {
 	for _, r := range a.Ranges {
 		b = be.AppendUint32(be.AppendUint32(b, uint32(r.From)), uint32(r.To))
 	}
-	return b
+	return a.Grant.append(b)
 }
 
 // Parse reads the body of a PayloadAck, into the room that a.Ranges has.
 func (a *Ack) Parse(b []byte) error {
 	c := cursor{rest: b}
-	*a = Ack{c.u8(), c.u16(), c.u32(), int64(c.u64()), time.Duration(c.u32()) * time.Microsecond, c.u16(), c.u64(), c.u64(), a.Ranges[:0]}
+	*a = Ack{c.u8(), c.u16(), c.u32(), int64(c.u64()), time.Duration(c.u32()) * time.Microsecond, c.u16(), c.u64(), c.u64(), a.Ranges[:0], Grant{}}
 	n := int(c.u8())
 	if c.short || len(c.rest) < 8*n {
 		return ErrShortLaneMessage
@@ -128,5 +134,6 @@ func (a *Ack) Parse(b []byte) error {
 		}
 		a.Ranges = append(a.Ranges, r)
 	}
+	a.Grant = c.grant()
 	return nil
 }

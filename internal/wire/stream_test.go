@@ -22,6 +22,7 @@ func TestStreamVectors(t *testing.T) {
 func FuzzAck(f *testing.F) {
 	f.Add(sampleAck.Append(nil))
 	f.Add((&Ack{Ranges: []Range{{5, 10}, {0, 4}}}).Append(nil))
+	f.Add((&Ack{Grant: Grant{Rate: 1e6, Train: 14000, Queue: time.Millisecond, Overflow: 0.01}}).Append(nil))
 	f.Add((&Ack{Lane: MaxLanes + 1}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var a Ack

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// coalesce is a network card's usual wait before it interrupts, and controlTime what a real daemon takes to send a probe.
-	coalesce, controlTime = 50 * time.Microsecond, 20 * time.Microsecond
+	// coalesce is a network card's usual wait before it interrupts.
+	coalesce = 50 * time.Microsecond
 	// maxDrift is a cheap crystal's error.
 	maxDrift  = 50e-6
 	tunnelMTU = 1500 - wire.Overhead - sim.UDPFraming + sim.EthernetLen
@@ -44,6 +44,10 @@ type Night struct {
 	Outage plan.Outage
 	// Freeze, if set, is how long each host stops at a time, for a sixth of the time in all.
 	Freeze time.Duration
+	// Wait, if set, is how long a render host's daemon waits for a core at a time, which it then has for a tenth as long.
+	Wait time.Duration
+	// Skew is how much longer a trunk's last path is than its first, each way.
+	Skew time.Duration
 
 	// Timeline, if set, is given the busiest trunk's state ten times a second.
 	Timeline io.Writer
@@ -104,8 +108,9 @@ func (f *farm) buildNetwork() {
 	}
 	for _, t := range f.Trunks() {
 		var links []sim.Link
-		for _, rate := range f.Rates(t) {
-			links = append(links, sim.Link{Rate: rate, Delay: f.RoundTrip(t) / 2, Queue: f.QueueOf(t), Loss: f.Loss})
+		for i, rate := range f.Rates(t) {
+			delay := f.RoundTrip(t)/2 + f.Skew*time.Duration(i)/time.Duration(max(1, f.Paths-1))
+			links = append(links, sim.Link{Rate: rate, Delay: delay, Queue: f.QueueOf(t), Loss: f.Loss})
 		}
 		f.trunks[t] = &trunk{sim.NewTrunk(links), links}
 		f.sites[t.From].Trunks[f.sites[t.To]] = f.trunks[t].Trunk
@@ -119,7 +124,7 @@ func (f *farm) host(p plan.Host) *sim.Host {
 	}
 	h, n := f.AddHost(p.String()), p.Index-f.Host(p.Site, plan.Lighthouse, 0).Index+1
 	h.Move(netip.AddrFrom4([4]byte{198, 19, byte(p.Site*16 + n>>8), byte(n)}))
-	h.Site, h.Coalesce, h.ControlTime = f.sites[p.Site], coalesce, controlTime
+	h.Site, h.Coalesce = f.sites[p.Site], coalesce
 	h.Config.Tun.MTU, h.Config.Lanes.Windows, h.Config.Lanes.Stripe = tunnelMTU, !f.NoWindows, f.Stripe
 	h.Nebula = f.Nebulas && p.Role == plan.Render && p.Rank%2 == 1
 	h.Clock = sim.Clock{Ahead: time.Duration(f.random.Int64N(int64(time.Hour))), Drift: maxDrift * (2*f.random.Float64() - 1)}
@@ -141,6 +146,9 @@ func (f *farm) startHosts() {
 		}
 		if f.Freeze > 0 {
 			f.AddFreezes(f.random.Uint64(), h, f.Freeze, 5*f.Freeze)
+		}
+		if f.Wait > 0 && !slices.Contains(f.filers, h) {
+			f.AddPauses(f.random.Uint64(), h, f.Wait, f.Wait/10)
 		}
 	}
 	for _, j := range pairs {

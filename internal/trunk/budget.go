@@ -1,0 +1,226 @@
+package trunk
+
+import (
+	"math"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/window"
+	"laneway/internal/wire"
+)
+
+// A budget holds the mean queue of a trunk's paths at a target. Times here are in seconds, and gains are for each lag.
+
+const (
+	datagram                    = window.Datagram
+	shortestTrain, longestTrain = 3 * datagram, 44 * datagram
+	// leastShare is the rate that no host is left with less of.
+	leastShare = 8 * datagram
+	// A train is trainTime of the whole trunk's rate, which is eight times as long on one of eight paths.
+	trainTime = 160e-6
+	// It may be shorter by e to the power of mostShrink. Each costs the hosts CPU, so up to a wholeTrain it may be longer, by those of the stretches.
+	mostShrink, firstStretch, mostStretch, wholeTrain = 2.5, 1.5, 2, 16 * datagram
+
+	// usualTarget is the queue for hosts of usualRate. Trains meet by chance, and with less a path would often idle.
+	// It is fairness longer for each factor of e by which they are slower, so that budgets which share a trunk even out.
+	usualTarget, usualRate, fairness = 0.006, 335e3, 0.001
+	leastTarget, mostTarget          = 0.002, 0.010
+	// lossPrice is the queue that the loss of everything would stand for. It steers where queues are shorter than the target.
+	lossPrice = 0.5
+
+	// An error of a whole lag changes base by baseGain, and the rate of the moment by rateGain.
+	baseGain, rateGain              = 0.08, 0.4
+	leastCorrection, mostCorrection = 0.8, 1.1
+	// Near the limit the queue changes quickly with the rate, and far from it slowly. So the square of the relative error counts too.
+	roomGain, excessGain = 0.08, 0.06
+	// With no queue, growth gathers pace by hurry, up to mostGrowth.
+	hurry, mostGrowth, mostCut = 0.03, 0.4, 0.3
+	// A budget that is not used grows to no more than headroom times what arrives.
+	headroom = 1.6
+	// A loss of overflowing shows that some queue is full, and one of traceLoss that it may be.
+	overflowing, traceLoss = 0.01, 0.003
+)
+
+// state is what a budget goes by.
+type state uint8
+
+const (
+	// unmeasured has had no sample, and gives each host a first train in a round trip.
+	unmeasured state = iota
+	// starting doubles in each lag, until there is a queue.
+	starting
+	// pushing goes by loss.
+	pushing
+	// landing drains the queues, so that every leg can time an empty path.
+	landing
+	// steady goes by delay, above the floor.
+	steady
+)
+
+// pacing says who times the trains.
+type pacing uint8
+
+const (
+	ownTurns pacing = iota
+	// sendersPace acts on a change only with each sender's next train.
+	sendersPace
+)
+
+// budget is the rate of one direction of a trunk.
+type budget struct {
+	gauge
+	state   state
+	entered mono.Time
+	// rate is base, corrected for the queue of the moment. share is one host's part of it.
+	base, rate, share float64
+	// train is the length of one, which a short queue has made e to the power of shrink times shorter.
+	train  int
+	shrink float64
+
+	// yield is as in calibrate.
+	yield float64
+	// hosts and connections are smoothed from the load.
+	hosts, connections float64
+	contest
+	// It was last used at used, last made a leg wait at limited, and has met no queue since calm.
+	used, limited, calm mono.Time
+}
+
+// step is called with each train and each sample, and changes the rate when that is due.
+func (b *budget) step(l load, roundTrip time.Duration, by pacing, now mono.Time) {
+	if b.used == 0 || now.Sub(b.used) > linger+4*roundTrip {
+		*b = budget{gauge: gauge{trip: roundTrip.Seconds() + usualTarget, stepped: now}, calm: now, yield: 1}
+		if by == ownTurns { // senders that are out of step would overflow the queues with long ones
+			b.shrink = -firstStretch
+		}
+	}
+	b.used = now
+	if b.state == unmeasured {
+		b.base = float64(l.hosts) * firstRate(roundTrip)
+		b.setRate(b.base, l)
+		if b.due(now) {
+			b.enter(starting, now)
+			b.beginStep(now)
+		}
+		return
+	}
+	if !b.due(now) {
+		return
+	}
+	var delay float64
+	if by == sendersPace {
+		delay = min(b.trainGap(), 0.2)
+	}
+	took := b.endStep(delay, b.train, now)
+	b.hosts = max(float64(l.busy), b.hosts+(float64(l.busy)-b.hosts)*b.part)
+	b.connections += (float64(l.connections) - b.connections) * b.part
+	if by == sendersPace {
+		b.calibrate()
+	}
+
+	target := min(max(usualTarget+fairness*math.Log(usualRate*float64(l.hosts)/b.base), leastTarget), mostTarget)
+	correction := b.steer(target, took, now)
+	b.base = max(b.base, leastShare*float64(l.busy))
+	b.fitTrains(target, now)
+	b.setRate(b.base*correction, l)
+}
+
+// calibrate finds how much senders send for each byte of their grants. Their weights need not have a mean of 1, and some are late.
+func (b *budget) calibrate() {
+	if b.state == starting {
+		return
+	}
+	sent := b.carried.quick / max(1-b.loss, 0.5)
+	b.yield = min(max(b.yield*math.Pow(min(max(sent/b.rate, 0.6), 1.5), b.part*0.15), 0.25), 4)
+}
+
+// firstRate is a host's before anything is known.
+func firstRate(roundTrip time.Duration) float64 { return 4 * datagram / (roundTrip.Seconds() + 0.015) }
+
+func (b *budget) enter(s state, now mono.Time) { b.state, b.entered = s, now }
+
+// lags returns how many have passed since a time.
+func (b *budget) lags(since, now mono.Time) float64 { return now.Sub(since).Seconds() / b.lag }
+
+func (b *budget) isLimit(now mono.Time) bool { return b.lags(b.limited, now) < 1 }
+
+// steer changes base after a step, and returns the correction for the moment.
+func (b *budget) steer(target, took float64, now mono.Time) float64 {
+	if b.latest > target/2 || b.congestion() > traceLoss || !b.isLimit(now) {
+		b.calm = now
+	}
+	switch b.state {
+	case unmeasured, starting:
+		b.start(target, now)
+	case pushing:
+		b.push(target, now)
+	case landing:
+		b.land(now)
+		return landingShare
+	case steady:
+		b.followDelay(target, now)
+		correction := 1 + rateGain*(target+rise/3-b.latest)/b.lag // latest is about that much above standing
+		return b.keepFloor(min(max(correction, leastCorrection), mostCorrection), took, now)
+	}
+	return 1
+}
+
+func (b *budget) start(target float64, now mono.Time) {
+	if queued := b.standing > target/2 && b.queue > target; queued || b.congestion() > overflowing {
+		b.beginPush(now) // as the queue may be others'
+		b.base = max(b.base/3, b.carried.quick)
+	} else if b.isLimit(now) {
+		b.base = max(b.base, min(b.base*math.Pow(2, b.part), 2.5*b.carried.quick))
+	}
+}
+
+// followDelay never cuts base far below what arrives, as the queue then drains already.
+func (b *budget) followDelay(target float64, now mono.Time) {
+	price := b.standing + lossPrice*b.congestion()
+	gain := baseGain * (target - price) / b.lag
+	if price > target {
+		gain -= excessGain * square(price/target-1)
+		b.base = max(min(b.base, 0.9*b.carried.quick), b.base*math.Exp(b.part*max(gain, -mostCut)))
+	} else if b.isLimit(now) {
+		gain += roomGain*square(max(0, 1-max(price, 0.7*b.queue)/target)) + min(hurry*b.lags(b.calm, now), mostGrowth)
+		if b.base < 1.1*b.held { // the limit is probably near, and on a long path a little more soon fills a queue
+			gain = min(gain, target/b.lag)
+		}
+		b.base = max(b.base, min(headroom*b.carried.quick, b.base*math.Exp(b.part*gain)))
+	}
+}
+
+// fitTrains shortens them while they overflow a queue that is never long, or one that others keep full, or leave paths idle between long waits.
+func (b *budget) fitTrains(target float64, now mono.Time) {
+	lossy, unused := b.congestion() > traceLoss, b.carried.slow < 0.8*b.rate/b.yield
+	switch {
+	case b.state != steady:
+	case lossy && b.longest < target/2:
+		b.shrink = min(b.shrink+0.15*b.part, mostShrink)
+	case b.shrink > 0 && !unused:
+		b.shrink -= 0.02 * b.part
+	case b.uneven || lossy && b.contested(now):
+		b.shrink = min(b.shrink+0.15*b.part, 0)
+	case !lossy && (unused || b.idle < unevenIdle/2):
+		b.shrink = max(b.shrink-0.1*b.part, -mostStretch)
+	}
+}
+
+func (b *budget) setRate(rate float64, l load) {
+	b.rate, b.share = rate, rate/max(b.hosts, float64(l.busy))/b.yield
+	if b.state == unmeasured {
+		b.share = rate / float64(l.hosts)
+	}
+	length := min(b.base*trainTime, longestTrain)
+	length = min(length*math.Exp(-b.shrink), max(length, wholeTrain))
+	b.train = min(max(int(math.Round(length/datagram))*datagram, shortestTrain), longestTrain)
+}
+
+// trainGap returns the time between one host's trains.
+func (b *budget) trainGap() float64 { return float64(b.train) / max(b.share, 1) }
+
+func (b *budget) grant() wire.Grant {
+	return wire.Grant{Rate: b.share, Train: b.train, Queue: seconds(b.queue), Overflow: b.overflow, Idle: b.idle}
+}
+
+func square(x float64) float64 { return x * x }

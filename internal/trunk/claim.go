@@ -1,0 +1,134 @@
+package trunk
+
+import (
+	"math"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/window"
+	"laneway/internal/wire"
+)
+
+// Nothing says which path a leg takes. But one whose train waited longer than the trunk's mean has its next that much later,
+// and a smaller share. So legs on one path come to take turns, and every path is filled.
+
+const (
+	// A sample that is late by a whole control lag changes the logarithm of its leg's weight by weightGain, in each such lag.
+	weightGain = 0.5
+	// A weight settles about a factor of e away from 1 for each weightPull seconds by which its samples differ from the mean.
+	// Without that, a small error in a leg's least delay would win or lose it any share. Its logarithm stays within the others.
+	weightPull, leastWeight, mostWeight = 0.004, -7, 3
+	// leastLag is added to each leg's, as the trunk's mean is late too.
+	leastLag = 0.015
+	// mostLoss bounds the delay that one sample's loss stands for, in seconds.
+	mostLoss = 0.06
+	// usualIdle is the chance that a sample meets no queue, outside a crowd.
+	usualIdle = 0.1
+	// serving is the index of a claim that has its turn.
+	serving = -1
+)
+
+// Claim is one leg's part in its peer's share.
+type Claim[T any] struct {
+	// These must be set before its first use, and never change.
+	Leg  T
+	Peer *Peer[T]
+
+	// enrolled says that it is among the turns of on, at index, or has one. It then stands for so many connections.
+	enrolled           bool
+	on                 *trunk[T]
+	index, connections int
+	// place is where it stands in that order, in bytes of a host's share.
+	place float64
+
+	logWeight float64
+	// heard is when its last sample came, and tally what has been reported since. share is what it then went by.
+	heard mono.Time
+	tally tally
+	share wire.Grant
+	floor floor
+	// sure is about the chance that floor has had a sample from an empty path.
+	sure float64
+}
+
+// Weight returns by what factor the queue on the leg's path has changed its share. One far below 1 would do better on another.
+func (c *Claim[T]) Weight() float64 { return math.Exp(c.logWeight) }
+
+// Ration is how a leg sends under a budget. The zero Ration is none.
+type Ration struct {
+	// Rate is for all the legs to the peer, if they were on this one's path.
+	Rate float64
+	// Train is the longest that one may be.
+	Train int
+	// InTurns says that the leg sends only when Next says so. Otherwise it paces itself.
+	InTurns bool
+}
+
+// Ration returns what limits c's leg.
+func (c *Claim[T]) Ration(now mono.Time) Ration {
+	if now.Sub(c.heard) > grantLife {
+		c.logWeight, c.share = 0, wire.Grant{}
+	}
+	if tr := c.Peer.crowded(now); tr != nil {
+		return Ration{max(float64(tr.share.Load()), leastShare) * c.Weight(), max(int(tr.train.Load()), shortestTrain), true}
+	}
+	if g := c.Peer.grant; now < c.Peer.grantEnds.Get() {
+		return Ration{Rate: g.Rate * c.Weight(), Train: g.Train}
+	}
+	return Ration{}
+}
+
+// Feedback is what an acknowledgement has shown of a leg's trains.
+type Feedback struct {
+	window.Feedback
+	// Truncated is what a full queue has cut off their ends. Chance takes single datagrams or whole trains, so those are left out.
+	Truncated int
+	Grant     wire.Grant
+	// Unread is how long the acknowledgement waited in this host.
+	Unread time.Duration
+}
+
+// Heard takes a leg's feedback. If the leg paces itself, it returns by how much to put off the next train.
+func (t *Table[T]) Heard(c *Claim[T], f Feedback, now mono.Time) (shift time.Duration) {
+	p, news := c.Peer, tally{f.Acked, f.Lost, f.Truncated + min(f.Marked, 1)*datagram}
+	p.takeGrant(f.Grant, now)
+	if f.Sent != 0 {
+		c.floor.record(f.Arrived.Sub(f.Sent), now)
+		p.delays.record(f.Sample, f.Unread, now)
+	}
+	if c.tally.add(news); !p.Rationed(now) {
+		c.tally, c.logWeight, c.sure = tally{}, 0, c.sure+(1-c.sure)*usualIdle
+		return 0
+	}
+	tr := p.crowded(now)
+	if tr == nil && f.Sent == 0 {
+		return 0
+	} else if tr == nil {
+		return seconds(c.balance(p.grant, f.Sample, now))
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	b := &tr.out.budget
+	if b.tally.add(news); f.Sent != 0 {
+		b.sample(c.queue(f.Sample)+p.delays.hidden(), f.RTT)
+		c.moveTo(c.place + b.share*c.balance(b.grant(), f.Sample, now))
+	}
+	tr.stepOut(now)
+	return 0
+}
+
+// balance changes c's weight by how its sample compares with the trunk's mean. It returns the seconds by which to put off its next train.
+func (c *Claim[T]) balance(share wire.Grant, s window.Sample, now mono.Time) float64 {
+	// The mean may count a queue that no sample shows. A short one proves nothing of that, since the peer's route may have changed.
+	hidden := min(c.Peer.delays.hidden(), 2*max(0, share.Queue-seconds(usualTarget)))
+	late := min((c.queue(s) + hidden - share.Queue).Seconds(), mostExcess)
+	sent := float64(c.tally.acked + c.tally.lost)
+	overflow := (float64(c.tally.truncated) - share.Overflow*sent) / max(float64(share.Train), sent)
+	price := late + min(max(lossPrice*overflow, -mostExcess/2), mostLoss) + weightPull*math.Asinh(c.logWeight)
+
+	gap := min(now.Sub(c.heard), longestWait).Seconds()
+	lag := s.RTT.Seconds() + gap + leastLag
+	c.logWeight = min(max(c.logWeight-weightGain*price*gap/(lag*lag), leastWeight), mostWeight)
+	c.heard, c.tally, c.share, c.sure = now, tally{}, share, c.sure+(1-c.sure)*min(2*share.Idle, 0.5)
+	return late * gap / lag
+}
