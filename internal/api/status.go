@@ -195,6 +195,9 @@ type Peer struct {
 	// These say when a Laneway peer's shares were measured, unless they are 0.
 	TxLossAge Age `json:"tx_loss_age,omitzero"`
 	RxLossAge Age `json:"rx_loss_age,omitzero"`
+	// TxShare and RxShare are what a trunk's budget allows each way, while it has a crowd.
+	TxShare float64 `json:"tx_share_bits_per_second,omitempty"`
+	RxShare float64 `json:"rx_share_bits_per_second,omitempty"`
 	// Bottlenecks counts the separate ones that the full lanes meet, and RxBottlenecks those of the peer's. Several that come and go count as 0.
 	Bottlenecks   int `json:"bottlenecks"`
 	RxBottlenecks int `json:"rx_bottlenecks"`

@@ -63,6 +63,7 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 		peer.Version, peer.Condition = l.PeerVersion, api.UnpackCondition(l.PeerCondition)
 		peer.TxLost, peer.RxLost, peer.Bottlenecks, peer.RxBottlenecks = l.TxLost, l.RxLost, l.Bottlenecks, l.RxBottlenecks
 		peer.TxLoss, peer.RxLoss = l.TxLoss, l.RxLoss
+		peer.TxShare, peer.RxShare = 8*l.TxShare, 8*l.RxShare
 		peer.TxLossLight, peer.RxLossLight = l.TxLossLight, l.RxLossLight
 		peer.TxLosing, peer.RxLosing = l.TxLosing, l.RxLosing
 		peer.TxLossAge, peer.RxLossAge = lossAge(l.TxLoss, l.TxLossPeriod, now), lossAge(l.RxLoss, l.RxLossPeriod, now)

@@ -58,6 +58,8 @@ func (d *direction) cause() (api.Finding, bool) {
 		return warn("host_link", upgradeLink, "the link of %s is full%s.", d.from.name, d.from.link(true))
 	case d.to.ReceiveLinkFull:
 		return warn("host_link", upgradeLink, "the link of %s is full%s.", d.to.name, d.to.link(false))
+	case d.share > 0 && d.rate >= d.share*2/3:
+		return d.say("trunk_share", api.OK, "", "a crowd of hosts shares these paths, and each gets about %s, however many connections it has.", units.Rate(d.share)), true
 	case full > 1 && d.bottlenecks == 1 && d.pathFailed:
 		return warn("paths_left", "repair the path that has failed, and ask again",
 			"%d lanes queue alike since a path failed. Those that are left may all be full, or some of them slow.", full)

@@ -24,6 +24,7 @@ type direction struct {
 	from, to    end
 	lanes       []laneView // the base too
 	bottlenecks int
+	share       float64 // of a trunk's budget, or 0
 	steadyLoss  float64 // of all lanes together, over some seconds
 	mayBeLosing bool    // that loss may go on though no lane shows it
 	pathFailed  bool    // this host has lately left a faulty path to the peer
@@ -63,7 +64,7 @@ func ends(h api.Host, p api.Peer) (here, there end) {
 
 func sending(h api.Host, p api.Peer) *direction {
 	d := newDirection(h, p, func(l api.Lane) (float64, float64, bool, bool) { return l.TxRate, l.Loss, l.Full, l.FullUnknown })
-	d.label, d.outbound, d.bottlenecks = "Sending", true, p.Bottlenecks
+	d.label, d.outbound, d.bottlenecks, d.share = "Sending", true, p.Bottlenecks, p.TxShare
 	d.steadyLoss, d.mayBeLosing = p.TxLoss, p.TxLossLight || p.TxLosing
 	d.from, d.to = ends(h, p)
 	return &d
@@ -71,7 +72,7 @@ func sending(h api.Host, p api.Peer) *direction {
 
 func receiving(h api.Host, p api.Peer) *direction {
 	d := newDirection(h, p, func(l api.Lane) (float64, float64, bool, bool) { return l.RxRate, l.RxLoss, l.RxFull, l.RxFullUnknown })
-	d.label, d.bottlenecks = "Receiving", p.RxBottlenecks
+	d.label, d.bottlenecks, d.share = "Receiving", p.RxBottlenecks, p.RxShare
 	d.steadyLoss, d.mayBeLosing = p.RxLoss, p.RxLossLight || p.RxLosing
 	d.to, d.from = ends(h, p)
 	return &d

@@ -49,6 +49,17 @@ func (tr transfer) seenFrom(server bool) (api.Host, api.Peer, *api.Sample) {
 	return h, p, sample
 }
 
+func TestVerdictNamesAShareOfATrunkOnlyIfThatIsUsed(t *testing.T) {
+	for share, want := range map[float64]bool{4e6: true, 40e6: false} {
+		tr := transfer{lane: api.Lane{RTTMillis: 20}, connections: 4, rate: 1e6, change: func(p *api.Peer) { p.TxShare, p.RxShare = share, share }}
+		for _, server := range []bool{true, false} {
+			if found := Verdict(tr.seenFrom(server)); (found[0].Check == "trunk_share") != want {
+				t.Errorf("4 Mbit/s under a share of %v: %+v", share, found)
+			}
+		}
+	}
+}
+
 func TestVerdictIsTheSameAtBothEnds(t *testing.T) {
 	congested, far := api.Lane{Full: true, Loss: 0.06, RTTMillis: 10}, api.Lane{RTTMillis: 80}
 	wan, overrun := api.Lane{RTTMillis: 40}, api.Condition{SocketDrops: true}

@@ -53,6 +53,8 @@ type Status struct {
 	// Queues that stay equally long look like one, so there may be more, up to MaxBottlenecks.
 	Bottlenecks, RxBottlenecks       int
 	MaxBottlenecks, RxMaxBottlenecks int
+	// TxShare and RxShare are the bytes a second that a trunk's budget allows each way, or 0.
+	TxShare, RxShare float64
 	// PeerVersion is the peer's own text. PeerCondition is its Options.Condition, or 0 if that is not known.
 	PeerVersion   string
 	PeerCondition uint32
@@ -139,6 +141,7 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	s.TxLoss, s.TxLossLight = k.summary.txLoss.steady(t.Activity().TxPackets, now)
 	s.RxLoss, s.RxLossLight = k.summary.rxLoss.steady(k.summary.peerSent(), now)
 	s.TxLosing, s.RxLosing = k.summary.txLoss.goesOn(now), k.summary.rxLoss.goesOn(now)
+	s.TxShare, s.RxShare = k.tunnel.Shares(now)
 	if k.summary.fresh(now) {
 		s.PeerCondition, s.RxBottlenecks = k.summary.peer.Condition, int(k.summary.peer.Bottlenecks)
 	}

@@ -27,6 +27,14 @@ func (t Lanes) Locate(at trunk.Place) {
 // Rationed reports whether a trunk's budget limits transfers to t's peer.
 func (t Lanes) Rationed(now mono.Time) bool { return t.peer.streams.trunk.Rationed(now) }
 
+// Shares is as in trunk.Table.
+func (t Lanes) Shares(now mono.Time) (out, in float64) {
+	ps := &t.peer.streams
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return t.plane.streams.trunks.Shares(&ps.trunk, now)
+}
+
 // Trunks describes those that have a crowd. It may be called from any goroutine.
 func (p *Plane) Trunks(now mono.Time) []trunk.Status { return p.streams.trunks.Crowded(now) }
 

@@ -45,7 +45,7 @@ const (
 type state uint8
 
 const (
-	// unmeasured has had no sample, and gives each host a first train in a round trip.
+	// unmeasured has had no sample, and gives each host a first train in a round trip, or what the trunk carried before the crowd.
 	unmeasured state = iota
 	// starting doubles in each lag, until there is a queue.
 	starting
@@ -96,7 +96,7 @@ func (b *budget) step(l load, roundTrip time.Duration, by pacing, now mono.Time)
 	}
 	b.used = now
 	if b.state == unmeasured {
-		b.base = float64(l.hosts) * firstRate(roundTrip)
+		b.base = max(float64(l.hosts)*firstRate(roundTrip), l.rate)
 		b.setRate(b.base, l)
 		if b.due(now) {
 			b.enter(starting, now)

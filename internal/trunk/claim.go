@@ -92,6 +92,9 @@ type Feedback struct {
 func (t *Table[T]) Heard(c *Claim[T], f Feedback, now mono.Time) (shift time.Duration) {
 	p, news := c.Peer, tally{f.Acked, f.Lost, f.Truncated + min(f.Marked, 1)*datagram}
 	p.takeGrant(f.Grant, now)
+	if tr := p.trunk.Load(); tr != nil && tr.large.Load() {
+		tr.out.arrived.Add(int64(f.Acked))
+	}
 	if f.Sent != 0 {
 		c.floor.record(f.Arrived.Sub(f.Sent), now)
 		p.delays.record(f.Sample, f.Unread, now)

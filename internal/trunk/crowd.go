@@ -26,8 +26,10 @@ const (
 type crowd struct {
 	// ends is until when they are a crowd, unless another census says otherwise. next is when that is due.
 	ends, next mono.Instant
-	members    []*member
-	load       load
+	// arrived is the bytes that have come through since then, and is added to without the lock.
+	arrived atomic.Int64
+	members []*member
+	load    load
 	// The last census was taken at taken, and load at counted.
 	taken, counted mono.Time
 }
@@ -36,6 +38,8 @@ type crowd struct {
 type load struct {
 	// hosts counts the members, busy those of them that have a backlog, and connections the transfers that this is of.
 	hosts, busy, connections int
+	// rate is what has lately come through, with or without a budget.
+	rate float64
 }
 
 // member is a peer's part in a crowd.
@@ -93,6 +97,7 @@ func (c *crowd) keepCensus(now mono.Time) {
 		m.listed.Store(!idle)
 		return idle
 	})
+	c.load.rate += gain * (float64(c.arrived.Swap(0))/span.Seconds() - c.load.rate)
 	c.taken = now
 	c.next.Set(now.Add(censusGap))
 	c.judge(now)
@@ -115,7 +120,7 @@ func (c *crowd) judge(now mono.Time) {
 // count returns the load, with no count below 1.
 func (c *crowd) count(now mono.Time) load {
 	if now.Sub(c.counted) >= countGap {
-		c.load, c.counted = load{}, now
+		c.load, c.counted = load{rate: c.load.rate}, now
 		for _, m := range c.members {
 			if m.waiting > 0 || now < m.busyUntil {
 				c.load.busy++
@@ -123,5 +128,5 @@ func (c *crowd) count(now mono.Time) load {
 			}
 		}
 	}
-	return load{max(1, len(c.members)), max(1, c.load.busy), max(1, c.load.connections)}
+	return load{max(1, len(c.members)), max(1, c.load.busy), max(1, c.load.connections), c.load.rate}
 }

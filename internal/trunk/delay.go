@@ -27,7 +27,7 @@ const (
 // floor is a least delay that forgets.
 type floor struct {
 	judge.Least
-	aged    mono.Time
+	aged mono.Time
 }
 
 func (f *floor) record(d time.Duration, now mono.Time) {

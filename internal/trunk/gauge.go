@@ -30,10 +30,10 @@ func (t *tally) add(more tally) {
 // gauge sums up what the trains of all a trunk's legs have met, in steps of a quarter of a round trip. Times are in seconds.
 type gauge struct {
 	// These are of the step that began at stepped.
-	tally   tally
-	sum     float64
+	tally            tally
+	sum              float64
 	samples, empties int
-	stepped mono.Time
+	stepped          mono.Time
 
 	// trip is the smoothed round trip, and gap the length of a step.
 	trip, gap float64

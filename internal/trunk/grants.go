@@ -32,6 +32,7 @@ func (t *Table[T]) Arrived(p *Peer[T], a Arrival, now mono.Time) wire.Grant {
 		return wire.Grant{}
 	}
 	in := &tr.in
+	in.arrived.Add(int64(a.Bytes))
 	if due := in.offer(&p.in, a.Bytes, now); !due && !in.gathered(now) {
 		return wire.Grant{}
 	}

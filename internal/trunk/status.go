@@ -54,3 +54,18 @@ func (d *direction) describe(now mono.Time) Flow {
 	b := &d.budget
 	return Flow{max(1, d.load.busy), b.rate, b.carried.slow, seconds(b.queue), b.loss, b.contested(now)}
 }
+
+// Shares returns what a peer may be sent, and what it may send. Each is 0 where no budget applies.
+func (t *Table[T]) Shares(p *Peer[T], now mono.Time) (out, in float64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if tr := p.crowded(now); tr != nil {
+		out = tr.out.budget.share
+	} else if now < p.grantEnds.Get() {
+		out = p.grant.Rate
+	}
+	if tr := p.trunk.Load(); tr != nil && tr.in.gathered(now) {
+		in = tr.in.budget.share
+	}
+	return out, in
+}
