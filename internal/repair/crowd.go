@@ -118,7 +118,7 @@ func (l *Leg) passLight(b *Batch, mtu int, now mono.Time) {
 			continue
 		}
 		stride := s.stride(mtu)
-		if burst, _ := s.take(b, sub, perSend(stride), stride, now); burst != nil {
+		if burst, _ := s.take(b, sub, perSend(stride)*stride, stride, now); burst != nil {
 			l.launch(burst, now)
 		}
 	}
@@ -134,6 +134,36 @@ func (l *Leg) fillTrain(b *Batch, mtu int, now mono.Time) mono.Time {
 		b.Bursts[last].Asks = true
 	}
 	return next
+}
+
+// wholeWrites returns how much of s should end a train that has room for so many bytes more. Packets that were read together
+// can be delivered in one write, which draws one acknowledgement, which has TCP send as many together again.
+// So a train ends where they do, if that is within half its room.
+func (s *Stream) wholeWrites(room int) int {
+	if len(s.lost) > 0 || len(s.subflows) > 1 {
+		return room
+	}
+	best, size, read := room, 0, mono.Never
+	if run, _ := s.unsent.skip(0); run.From < run.To {
+		size, read = int(run.To-run.From), s.from(run.To - 1)[0].queued
+	}
+	miss := room / 2
+	consider := func() {
+		if d := max(size-room, room-size); d <= miss {
+			best, miss = size, d
+		}
+	}
+	for _, r := range s.waiting.all() {
+		if size > room+miss {
+			return best
+		}
+		if r.queued != read {
+			consider()
+		}
+		size, read = size+len(r.bytes), r.queued
+	}
+	consider()
+	return best
 }
 
 // tooDeep reports whether TCP must be slowed by the packet that is leaving a deep queue after a wait. It says so once in each two such waits.

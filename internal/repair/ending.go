@@ -35,7 +35,7 @@ func (s *Stream) Remainder() Remainder {
 func (l *Leg) Spill(b *Batch, s *Stream, parts, mtu int, now mono.Time) {
 	sub := subflow{Subflow: Subflow{Leg: l}, stream: s}
 	for part, stride := s.waitingBytes/parts, s.stride(mtu); parts == 1 || b.size < part; {
-		burst, _ := s.take(b, &sub, min(perSend(stride), 1+part/stride), stride, now)
+		burst, _ := s.take(b, &sub, min(perSend(stride), 1+part/stride)*stride, stride, now)
 		if burst == nil {
 			return
 		}

@@ -169,7 +169,12 @@ func (l *Leg) fill(b *Batch, mtu int, now mono.Time) (next mono.Time) {
 		}
 		stride := s.stride(mtu)
 		quantum := l.quantum(stride)
-		burst, ripe := s.take(b, sub, max(1, (min(room, quantum-l.served)+stride-1)/stride), stride, now)
+		bytes := max(1, (min(room, quantum-l.served)+stride-1)/stride) * stride
+		if l.pacing == byTrains && bytes >= room {
+			bytes = s.wholeWrites(bytes)
+			left = bytes
+		}
+		burst, ripe := s.take(b, sub, bytes, stride, now)
 		switch {
 		case burst != nil:
 			l.launch(burst, now)

@@ -236,10 +236,10 @@ func (s *Stream) stride(mtu int) int {
 	return min(s.width, mtu) - wire.ChunkHeaderLen
 }
 
-// take adds to b a Burst of up to so many datagrams for a subflow, repairs first. If there is nothing for it, it
+// take adds to b a Burst of up to so many bytes for a subflow, repairs first. If there is nothing for it, it
 // returns nil, and when its Hold will have let a packet go, or else mono.Never.
-func (s *Stream) take(b *Batch, sub *subflow, datagrams, stride int, now mono.Time) (*Burst, mono.Time) {
-	limit := uint64(datagrams * stride)
+func (s *Stream) take(b *Batch, sub *subflow, bytes, stride int, now mono.Time) (*Burst, mono.Time) {
+	limit := uint64(bytes)
 	run, ahead := s.lost.skip(sub.ahead())
 	if run.From < run.To {
 		burst := s.cut(b, run.From, min(run.To, run.From+limit), stride, mono.Never)
