@@ -20,7 +20,9 @@ const (
 	batchPackets   = 256
 	batchBytes     = 230 << 10
 	longBatchBytes = 480 << 10
-	maxRead        = offload.HeaderLen + offload.MaxPacket
+	// firstBatchBytes does for a host that only acknowledges. A full buffer would set off a collection just as its transfers begin.
+	firstBatchBytes = 16 << 10
+	maxRead         = offload.HeaderLen + offload.MaxPacket
 	// markerCopies guards against the very congestion that a flow is leaving.
 	markerCopies = 2
 )
@@ -93,12 +95,15 @@ type Gathered struct{ Packets, Acks, Bytes int }
 // locked until Stamp, so threads that gather from several must not share any.
 func (o *Outbound) Gather(q *Ingress, from Queue, now mono.Time) (read Gathered, err error) {
 	if o.buf == nil {
-		o.buf = make([]byte, longBatchBytes+maxRead)
+		o.buf = make([]byte, firstBatchBytes+maxRead)
 	}
 	o.plane.peers.noticePause(now)
 	o.lock(q)
 	defer o.keepUnfinished(q)
 	for !o.Full() {
+		if o.used+maxRead > len(o.buf) { // the packets in hand stay where they are
+			o.buf = make([]byte, longBatchBytes+maxRead)
+		}
 		b, err := o.read(q, from)
 		size := len(b)
 		if size == 0 || err != nil {
