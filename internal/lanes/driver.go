@@ -3,6 +3,7 @@ package lanes
 import (
 	"cmp"
 	"net/netip"
+	"time"
 
 	"laneway/internal/candidates"
 	"laneway/internal/mono"
@@ -170,13 +171,25 @@ func (k *driver) tick(now mono.Time) {
 	case testing || delay == 0:
 		k.nextTick = now.Add(path.ReportInterval)
 	default:
-		k.nextTick = now.Add(path.ReportInterval + delay)
-		k.nextTick -= k.nextTick % mono.Time(wire.ReportDelayUnit) // so that many tunnels share one wake-up
+		k.nextTick = k.sharedTick(path.ReportInterval+delay, now)
 		// It takes a tick to find that a lone datagram has been answered.
 		if last := k.base().Deadline().Add(-path.Granularity); k.lanes[0].outstanding() == 1 && last > now {
 			k.nextTick = min(k.nextTick, last)
 		}
 	}
+}
+
+// sharedTick returns a time within an interval at which other tunnels tick too, so that they share a wake-up.
+// A hub spreads its ticks. A client with transfers from a few hubs makes all at once, at a moment of its own.
+func (k *driver) sharedTick(interval time.Duration, now mono.Time) mono.Time {
+	last := now.Add(interval)
+	if k.delay.own > 0 || k.share.rate < transferRate {
+		return last - last%mono.Time(wire.ReportDelayUnit)
+	}
+	if k.host.tickPhase == 0 {
+		k.host.tickPhase = 1 + mono.Time(k.host.nonces.Int64N(int64(slowInterval)))
+	}
+	return last - (last+k.host.tickPhase)%mono.Time(interval)
 }
 
 // receive takes a lane control message, and returns by when a step must follow.

@@ -5,6 +5,7 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
+	"laneway/internal/wire"
 )
 
 // Each busy tunnel costs its host a tick and two reports in every interval, and probes, however little it carries.
@@ -15,6 +16,8 @@ const (
 	promptTunnels = 10
 	// maxLoadDelay keeps a failover, which may wait for two intervals, ahead of TCP's second retry at 0.6 s.
 	maxLoadDelay = 180 * time.Millisecond
+	// It does not bound a tunnel with transferRate, in bytes a second. That is a stream's, whose losses do not wait for TCP.
+	transferRate = 30e3
 	// The transfers of so many scheduledTunnels can fill the paths that hashing has left empty.
 	scheduledTunnels = 32
 	// shareMemory is the time constant of a tunnel's rate, as its share of the host's is judged.
@@ -109,7 +112,11 @@ func (s *loadShare) equals() int {
 
 // delay returns what the host's load adds to the tunnel's interval.
 func (s *loadShare) delay() time.Duration {
-	return min(time.Duration(max(s.equals()/promptTunnels-1, 0))*path.ReportInterval, maxLoadDelay)
+	most := maxLoadDelay
+	if s.rate >= transferRate {
+		most = wire.MaxSkip
+	}
+	return min(time.Duration(max(s.equals()/promptTunnels-1, 0))*path.ReportInterval, most)
 }
 
 // crowded reports whether the tunnel is one of so many that the others' data fills the queues which it meets.

@@ -111,6 +111,8 @@ type host struct {
 	buf    []byte
 	// nonces draws the IDs that probes carry, which peers must not be able to predict.
 	nonces *rand.Rand
+	// tickPhase is for sharedTick, and is 0 until that needs it.
+	tickPhase mono.Time
 	// drivers is Manager.links.
 	drivers map[*plane.Tunnel]*driver
 }

@@ -153,8 +153,8 @@ func (s *summary) summarise(now mono.Time) mono.Time {
 	if s.repeats == 0 {
 		return mono.Never
 	}
-	if due := s.told.Add(slowInterval); now < due {
-		return due
+	if due := s.told.Add(slowInterval); now < due && !s.lastTickBefore(due) {
+		return s.unlessTicking(due)
 	}
 	s.told, s.repeats = now, s.repeats-1
 	s.txLoss.add(s.tunnel.Activity().TxPackets, lost, now)
@@ -168,7 +168,19 @@ func (s *summary) summarise(now mono.Time) mono.Time {
 	if s.txLoss.median() > path.FairLoss { // or a run of lost ones would pass for the end of the loss
 		s.tell(&msg, now)
 	}
-	return now.Add(slowInterval)
+	return s.unlessTicking(now.Add(slowInterval))
+}
+
+// Where reports are delayed, wake-ups are dear. So a Summary then goes with the last tick before it is due.
+func (s *summary) ticksSlowly() bool { return s.delay.agreed() > 0 && s.nextTick != mono.Never }
+
+func (s *summary) lastTickBefore(due mono.Time) bool { return s.ticksSlowly() && s.nextTick > due }
+
+func (s *summary) unlessTicking(due mono.Time) mono.Time {
+	if s.ticksSlowly() {
+		return mono.Never
+	}
+	return due
 }
 
 func (s *summary) heardSummary(msg *wire.Summary, now mono.Time) {

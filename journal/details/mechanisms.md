@@ -193,7 +193,7 @@ A host with many peers asks them for less, by a delay in its reports (`lanes/loa
 
 | When | Then |
 |---|---|
-| 20 tunnels are busy | Each reports every 40 ms, rising to 200 at 100 tunnels. Lanes open one for each transfer, and the scheduler runs about once in 2 to 18 s, unless its transfer is slow and any tunnel has just found an empty path. Loss that all share is not probed. Slow legs send [trains](../trains.md) |
+| 20 tunnels are busy | Each reports every 40 ms, rising to 200 at 100 tunnels, and with a transfer to 320 at 160. Lanes open one for each transfer, and the scheduler runs about once in 2 to 18 s, unless its transfer is slow and any tunnel has just found an empty path. Loss that all share is not probed. Slow legs send [trains](../trains.md) |
 | 32 of them have lanes, or the peer has 40 busy | A single transfer stays on the base, unless `lanes.stripe` is set |
 | Many peers' control messages wait for over 30 ms, at either end | Timeouts grow by twice the excess, up to 700 ms, also on tunnels that the host relays. At 700 ms a search tries only one or two other paths in a round |
 | A ping is answered | No report is sent, and the tunnel's driver is not stepped. The control goroutine hears of light traffic 20 ms later, in batches |
