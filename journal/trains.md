@@ -4,3 +4,78 @@
 Simply leaving streams on gained nothing: a leg's share is a datagram or two in a round trip, and its window paced them out one by one.
 
 **Decision.** In a crowd a slow leg sends 16 datagrams at once, and pauses for as long as its rate demands (`train`). Its queue is deep, and the receiver waits for the whole train. Streams and repair stay on in any crowd.
+
+Figures marked *small* are of real daemons on one trunk at 20 ms: 98 render hosts, 400 Mbit/s, all on four cores of a shared Xeon VM, one run each. They vary by about a tenth, so only the counts of system calls are firm.
+*Simulated* ones are of `experiments/simnight --hosts 450 --paths 4 --length 10s`, the mean of two seeds.
+
+## What each change gained
+
+Each row adds to the last. Scenes, *small*:
+
+| | Times the limit | Dropped, % | Calls' slowest 1%, ms | CPU-s a Gbit: filer; render |
+|---|---|---|---|---|
+| e3a2b90a | 1.54 | 6.8 | 369 | 2.7; 8.5 |
+| Streams left on, with no trains | 1.36, 1.39 | 5.5 | 315 | 2.4; 7.8 |
+| Trains, the wait for their ends, timers in workers, the nap, and Go's cipher when drowsy | 1.37, 1.43 | 2.4 | 71, 93 | 2.2; 5.0 to 5.3 |
+| A send's other system calls raw | 1.35 | 4.1 | 249 | 2.4; 4.6 |
+| No loss test for one lost train, and a wait is no stall | 1.44 | 3.4 | 62 | 2.3; 4.4 |
+| [A trunk's budget](trunks.md), with trains of 8 kB. From here the paths are 4 × 100 Mbit/s, not 8 × 50 | 1.17 | 1.7 | 168 | 1.8; 4.0 |
+| Trains of 22 kB | 1.17 | 1.3 | 56 | 1.6; 3.1 |
+| Trains end where writes do | 1.20 to 1.22 | 0.6 to 1.1 | 36 to 84 | 1.6 to 1.7; 3.1 to 3.4 |
+| A bare prototype with no firewall, control or failover, on 8 × 50 | 1.18 | 2.6 | 117 | 0.9; 1.5 |
+
+The last change cut a render host's writes from 2.5 a train to 1.4, and the filer's from 2.1 to 1.6. That did not show in CPU.
+
+180 clients at 150 ms and 2% loss get 276 Mbit/s of a path of 300, and 100 clients 260 (one run each). e3a2b90a had 39% of the limit.
+
+## A leg's rate
+
+The pacer is for legs that no trunk's budget covers: a small crowd, uploads to an older hub, or peers that are each in another place.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Whose rule | Its own. The window only measures meanwhile, and is given the rate when the crowd ends | The window's, with a smaller minimum. Its states take a round of many samples, and a train is one noisy sample. Not built |
+| What the rate moves by | The queue's error, for each second that passes | For each sample, as in Swift. A fast leg has more samples, so it grew faster: 55 to 65% of the trunk was used, and phases took 2.0 to 2.8 times the limit |
+| A queue that never empties | It ceases to count, at 4 ms a second. That is a train's own time on a slow link, or others' TCP | Shorter trains, which would shrink without end beside others' queue |
+| Many connections | A peer's backlogged legs divide one rate | |
+
+| *Simulated* | Scenes | Frames | Dropped in scenes, % |
+|---|---|---|---|
+| A target of 6 ms | 1.25 | 1.40 | 1.9 |
+| 9 ms | 1.21 | 1.35 | 3.2 |
+| Trains of 11 datagrams, for 16 | 1.21 | 1.34 | 1.6 |
+| No faster growth on an empty path | 1.31 | 1.60 | 1.9 |
+| Half, or twice, the gain | 1.24, 1.25 | 1.43, 1.35 | 1.8, 2.2 |
+| No pause after a train that met a queue (kept) | 1.23 | 1.40 | 1.9 |
+| As built, with a quick start | 1.18 | 1.40 | 3.4 |
+
+A leg acts only once in about 200 ms, so it cannot hold a queue of 20 ms steady. It can only hold the mean load near 93%, and loses what meets by chance. Losses also make shares wander, which is the tail in frames.
+
+**By host is missed without a budget.** A host with 32 connections gets 1.6 to 2.9 times what one with one does (12 simulated seeds), where TCP gives 32. It was 2.5 to 7.4 until three ways round the pacer were closed:
+a tunnel left the crowd by taking more than its share, slow streams turned light and crossed plain, and streams that starved behind young ones were ended and sent their queues at once. The rest was not traced.
+
+## The queue at the sender
+
+A stream may queue for 1 s or 512 KiB, and is then signalled once in two such waits. With no signal at all the simulated scenes took 1.17 for 1.19, and dropped 4.0% for 2.8.
+
+- **A debt is capped in time.** A new stream's first 24 KiB pass at once and are paid for later. At a share of 10 kB/s that stalled 12 jobs for over 3 s, and with the cap none or one.
+- **First flights are lost before anyone has counted the crowd**: 90% in the first 100 ms. CUBIC then stays small for the whole file. So for ten minutes after a crowd, a new connection is a stream from its first full segment.
+
+## The receiver, and wake-ups
+
+A render host's cost is its wake-ups. At first it had 524 context switches a second, for 22 trains.
+
+| Cause | Each second | What was done |
+|---|---|---|
+| The runtime's monitor. An ordinary system call, or a call to C, wakes it, and it then sleeps 20 µs at a time while any worker holds a P | 243 sleeps | Now 25. The calls beside a send are raw, and a host that mostly sleeps uses Go's cipher for under 64 kB |
+| A datagram at a time | | An idle worker waits for the datagram that asks, for about as long as earlier trains took. A hub leaves the socket for 2.4 ms, and joins trains that came interleaved |
+| Probes. One lost train is most of a slow lane's recent data, so each overflow began a loss test | 2,500 from the filer | 700, by waiting for a second and third lossy report |
+| Ticks, reports and summaries | 12 for each tunnel | A longer interval for transfers, and shared ticks |
+| A collection as transfers begin, set off by the workers' read buffers | A sixth of the first second | They start small |
+
+What is left of a train is two threads' wake-ups in Go's poller, one wait, a write and two sends: its Ack, and TCP's. The prototype puts both in one datagram, and has one thread and no control.
+
+## Pings beside 128 transfers
+
+They took 120 ms on a queue of 20. We guessed at a queue in the sender. The wait was in the receiver: a flow's tail went on being repeated after the flow had become a stream.
+Such a copy is late, which passes for reordering, so the base learnt to wait 100 ms at each gap. The marker now drops the tail. Nine pings in ten take under 21.6, 22.6 and 23.0 ms.
