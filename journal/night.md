@@ -71,6 +71,57 @@ No byte was wrong, and no promise broken, in any run.
 That rig draws the same night from the same seed, and ran in turn with the lab. The ranges overlap in scenes and frames, and its CPU a Gbit (2.1–2.2 and 3.3 at the filer, 5.8–6.5 and 8.8–9.0 at render hosts) and stalls (590–1,007) are the lab's.
 Its whole night was 3 to 14% shorter. It gives render hosts 15 cores, and runs their kernels' receiving on its fabric's. The lab gives them 14, and charges them for it.
 
+## The stalls were the lab's
+
+The first table blamed Laneway for a thousand stalls, and for calls of 2 s. Later builds cut TCP's resends from 6% to 0.4%, and the stalls stayed. Hosts spent a third of their time awaiting the peer, and frames, whose stalls are timed from the server's read, had none.
+
+Both ends of all the traffic are one Go process, in the lab and in the earlier rig. Its 14 threads took turns with 13,000 of the daemons'. So we added a control: the same calls on loopback, through no daemon and no fabric. These are scenes at e3a2b90a, in turn on two seeds.
+
+| The traffic's nice value | Times the limit | Calls, p99 ms | On loopback | Stalled jobs | Dropping, % | CPU-s a Gbit at render hosts |
+|---|---|---|---|---|---|---|
+| 0, as the daemons' | 1.49, 1.43 | 1,709, 2,189 | **1,703, 2,109** | 1,223, 589 | 4.7, 5.8 | 6.0, 5.9 |
+| -15 | 1.27, 1.17 | 730, 738 | 53, 184 | 10, 1 | 7.5, 9.0 | 4.9, 4.7 |
+| -20 | 1.30, 1.19 | 731, 675 | 51, 27 | 6, 2 | 7.6, 8.9 | 4.7, 4.7 |
+
+On a farm each host's application is a process of its own. 894 of them would weigh 64 times as much as 14 threads, which is nice -19, so the lab now runs at that. The control stays in the table.
+**The first table, the untidy nights and the pushing were all measured at nice 0.** Their times, calls and stalls are too bad, and so are the earlier rig's.
+
+## Untidy nights
+
+These are of 15f738e4, which keeps streams on in a crowd and sends them in trains, and has no budget for a trunk yet. Each is one run on a fresh seed, on the same kind of VM, so small differences mean nothing. No byte was wrong in any.
+
+| Times the limit | Scenes | Frames | CPU-s a Gbit at render hosts | Also |
+|---|---|---|---|---|
+| The default, while profiled | 1.59 | 1.93 | 5.4; 6.2 | TCP resends 0.4 and 0.2% |
+| One connection, and a busy loop on each core | 1.38 | 1.53 | 3.7; 4.3 | Fewer lanes save more than the loops take |
+| Half on Nebula, a path dead, and real clients | 1.43 | 1.70 | 6.1; 6.4 | rsync, rclone and smbclient took 3 to 18 s, and were exact |
+| The filer and a lighthouse killed at the peak | 1.74 | | 5.8 | The longest stall was 18.6 s |
+| 8 plain transfers on each of two trunks | 1.52 | | 5.0 | They got 162 Mbit/s together |
+| Three filers a site, local pulls, unequal paths, both phases at once | 2.21 | | 5.9 | 7.9 GB |
+
+Striped caches took 1.43 times their limit, with the smaller sites' five cores 77% busy.
+
+In profiles of 100 render hosts, workers had 48 to 54% of the time, Go's scheduler 16 to 19, and control 10 to 12. System calls were 37 to 48% of it all. At the filer, workers had 71 to 74%, and the lanes' ticks 15 to 18.
+
+## Pushing it
+
+One run each, of the same build and on the same VM.
+
+| Times the limit | Scenes | Frames | What gave first |
+|---|---|---|---|
+| Paths of 277 Mbit/s, or 8.3 Gbit/s in all | 1.77 | 2.31 | The render hosts' 14 cores, at 100%. The filer's were 74 to 79% busy, and the fabric kept up |
+| The same with no tunnel | 1.50 | 1.50 | The fabric: 9 to 14% of its packets were 5 ms late |
+| 1,800 hosts, two connections | 1.95 | 2.54 | The same cores. The start took 14 s |
+| 3,000 hosts | | | Not run. A daemon has 15 threads, so 1,800 had 27,500 of the 32,768 that this kernel allows, and 20 GB |
+
+**Each time it was the machine that gave first, and how soon is Laneway's doing.** At 2.8 times the rate, a render host's Gbit cost half as much (2.6 and 3.4 CPU-seconds), and with twice the hosts 1.4 to 1.8 times as much.
+So much of the cost goes with the time that a host is busy, and not with its bytes. A filer at 20 Gbit/s was not tried: at 1.1 to 1.4 CPU-seconds a Gbit it would need over 20 cores.
+
+Going further needs more machines, so `--machines` spreads the night. The question for them is what gives once each render host has a core to spare. That has not been run: only six labs on one machine have.
+
+- **A packet crosses its trunk on one machine**, since a queue cannot be shared. It travels there and on in batches over TCP. A kernel tunnel would be less code, but would pay the VMs' network for each datagram.
+- **Every machine runs the same steps**, and they meet between them. So there is no agent, and no clock to agree on.
+
 ## Making the fabric keep up
 
 The earlier rig delivered 16 to 29% of plain TCP's packets over 5 ms late, which made no tunnel look worse than it is (1.29–1.55 in the crowded phases, with calls of 500 to 900 ms). The lab's first try was no better. These are of scenes with no tunnel, one run each:

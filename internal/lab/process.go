@@ -11,12 +11,15 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"laneway/internal/lab/netns"
 )
 
 // Limits confines a process.
 type Limits struct {
 	CPUs     []int // the only processors it may use; all if empty
 	DropCaps []int // capabilities it lacks, such as unix.CAP_BPF
+	Nicer    int   // added to this process's nice value
 }
 
 // CapsExcept returns every capability but the given ones, for Limits.DropCaps.
@@ -43,6 +46,11 @@ func (l Limits) apply() error {
 		}
 		if err := unix.SchedSetaffinity(0, &set); err != nil {
 			return fmt.Errorf("confine to CPUs %v: %w", l.CPUs, err)
+		}
+	}
+	if l.Nicer != 0 {
+		if err := unix.Setpriority(unix.PRIO_PROCESS, 0, netns.Nice()+l.Nicer); err != nil {
+			return fmt.Errorf("lower the priority by %d: %w", l.Nicer, err)
 		}
 	}
 	for _, c := range l.DropCaps {

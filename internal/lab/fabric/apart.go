@@ -41,8 +41,8 @@ func serveLines(text string) error {
 		return err
 	}
 	// On cores that it shares, the network goes before its hosts.
-	if err := syscall.Setpriority(syscall.PRIO_PGRP, 0, -15); err != nil {
-		return fmt.Errorf("raise their priority: %w", err)
+	if err := netns.SetNice(-20); err != nil {
+		return err
 	}
 	runtime.GOMAXPROCS(len(o.Apart) + 2) // a worker keeps its P while it waits
 	lines := newLineThreads(o, len(o.Apart), func(slot int) (int, error) { return firstTAP + slot, syscall.SetNonblock(firstTAP+slot, true) })

@@ -63,17 +63,36 @@ func Confine(cpus []int) error {
 	for _, cpu := range cpus {
 		set.Set(cpu)
 	}
-	threads, err := os.ReadDir("/proc/self/task")
-	if err != nil {
-		return err
-	}
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name()) // the kernel names them by number
-		if err := unix.SchedSetaffinity(id, &set); err != nil && !errors.Is(err, unix.ESRCH) {
-			return fmt.Errorf("confine the lab to CPUs %v: %w", cpus, err)
-		}
+	if err := eachThread(func(id int) error { return unix.SchedSetaffinity(id, &set) }); err != nil {
+		return fmt.Errorf("confine the lab to CPUs %v: %w", cpus, err)
 	}
 	return nil
+}
+
+// Nice returns this process's nice value.
+func Nice() int {
+	raw, _ := unix.Getpriority(unix.PRIO_PROCESS, unix.Getpid()) // cannot fail for our own process
+	return 20 - raw
+}
+
+// SetNice gives this whole process a nice value.
+func SetNice(nice int) error {
+	if err := eachThread(func(id int) error { return unix.Setpriority(unix.PRIO_PROCESS, id, nice) }); err != nil {
+		return fmt.Errorf("set the lab's nice value to %d: %w", nice, err)
+	}
+	return nil
+}
+
+// eachThread passes over those that end meanwhile.
+func eachThread(do func(id int) error) error {
+	threads, err := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name()) // the kernel names them by number
+		if err := do(id); err != nil && !errors.Is(err, unix.ESRCH) {
+			return err
+		}
+	}
+	return err
 }
 
 // CPUMask formats ascending CPU numbers as sysfs wants: 32-bit words, highest first.

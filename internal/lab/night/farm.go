@@ -180,7 +180,7 @@ func (f *farm) prepare(n *node) (err error) {
 	if err := cmp.Or(n.machine.Links[0].ReceiveOn(cpus), n.machine.RefuseOverlay()); err != nil || n.software == noTunnel {
 		return err
 	}
-	o := lab.DaemonOptions{Binary: f.Subject.Binary, Settings: f.Subject.Settings, Limits: lab.Limits{CPUs: cpus}}
+	o := lab.DaemonOptions{Binary: f.Subject.Binary, Settings: f.Subject.Settings, Limits: lab.Limits{CPUs: cpus, Nicer: trafficPriority}}
 	for site := range f.Farm.Sites {
 		o.Lighthouses = append(o.Lighthouses, f.first(site, plan.Lighthouse).machine)
 	}
@@ -201,8 +201,8 @@ func (f *farm) prepare(n *node) (err error) {
 }
 
 func (f *farm) startServers() error {
-	for _, n := range slices.Concat(f.here(plan.Lighthouse), f.here(plan.Filer)) {
-		if n.daemon != nil {
+	for _, n := range slices.Concat(f.here(plan.Lighthouse), f.here(plan.Filer), f.loopbackHosts()) {
+		if n.daemon != nil && n.Role != plan.Render {
 			if err := n.daemon.Start(); err != nil {
 				return err
 			}
@@ -219,7 +219,7 @@ func (f *farm) startServers() error {
 func (f *farm) startRendering() error {
 	for _, cpu := range slices.Repeat(f.cores[renderHosts], f.Rendering) {
 		loop := exec.Command("sh", "-c", "while :; do :; done")
-		if _, err := f.here(plan.Render)[0].machine.Spawn(loop, lab.Limits{CPUs: []int{cpu}}); err != nil {
+		if _, err := f.here(plan.Render)[0].machine.Spawn(loop, lab.Limits{CPUs: []int{cpu}, Nicer: trafficPriority}); err != nil {
 			return err
 		}
 	}

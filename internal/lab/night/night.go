@@ -13,17 +13,24 @@ import (
 	"laneway/internal/lab/traffic"
 )
 
+// trafficPriority is by how many nice levels this process goes before the daemons. Its few threads stand for hundreds
+// of hosts' applications, which would each have had a turn on the cores. Without it they wait for seconds (journal/night.md).
+const trafficPriority = 19
+
 // Run builds a lab, and runs the night in it. Meanwhile the whole process keeps to the render hosts' cores.
 // What the night did to the traffic is in the report, and is no error. Of several machines, each gets the whole report.
 func Run(ctx context.Context, o Options) (report *Report, err error) {
 	if err := o.Validate(); err != nil {
 		return nil, err
 	}
-	cpus := netns.CPUs()
+	cpus, nice := netns.CPUs(), netns.Nice()
 	f := &farm{Options: o, cores: o.divide(cpus)}
-	defer func() { err = errors.Join(err, f.close(), netns.Confine(cpus)) }()
+	defer func() { err = errors.Join(err, f.close(), netns.Confine(cpus), netns.SetNice(nice)) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if err := netns.SetNice(-trafficPriority); err != nil {
+		return nil, err
+	}
 	if len(f.cores[renderHosts]) > 0 {
 		if err := netns.Confine(f.cores[renderHosts]); err != nil {
 			return nil, err

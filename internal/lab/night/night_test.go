@@ -57,7 +57,7 @@ func check(t *testing.T, r *Report) {
 		if p.Last < p.Limit || p.Half > p.Most || p.Most > p.Last || math.Abs(spent-1) > 1e-6 {
 			t.Errorf("%s beat its limit, or its times do not add up: %+v", p.Name, p)
 		}
-		if p.Datagrams < 1 || p.Calls.Count == 0 {
+		if p.Datagrams < 1 || p.Calls.Count == 0 || p.LoopbackCalls.Count == 0 {
 			t.Errorf("%s counted %.2f datagrams a segment, and %d calls", p.Name, p.Datagrams, p.Calls.Count)
 		}
 		for _, s := range p.Trunks {

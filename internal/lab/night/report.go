@@ -44,7 +44,9 @@ type Phase struct {
 
 	// Calls are those made until Most, by their time over the round trip.
 	Calls traffic.Percentiles `json:"calls"`
-	Jobs  int                 `json:"jobs"`
+	// LoopbackCalls use no daemon and no fabric.
+	LoopbackCalls traffic.Percentiles `json:"loopback_calls"`
+	Jobs          int                 `json:"jobs"`
 	// Stalls is how many jobs had a connection wait over 3 s for a byte.
 	Stalls       int     `json:"stalls"`
 	LongestStall float64 `json:"longest_stall"`

@@ -31,6 +31,8 @@ type sideTraffic struct {
 type call struct {
 	At    time.Duration // from when the side traffic began, or in a record from when its burst did
 	Extra time.Duration // over the round trip
+	// Loopback calls never leave their host, so they show how late the traffic itself runs.
+	Loopback bool
 }
 
 func (f *farm) startSideTraffic(ctx context.Context) (_ *sideTraffic, err error) {
@@ -40,11 +42,18 @@ func (f *farm) startSideTraffic(ctx context.Context) (_ *sideTraffic, err error)
 		client, filer := f.nodes[j.Client.Index], f.nodes[j.Filer.Index]
 		if client.local && err == nil {
 			_, err = s.keepSession(ctx, f, client.end(), filer.files(), func(session *traffic.Session) error {
-				return s.call(ctx, session, f.Farm.RoundTrip(j.Trunk()))
+				return s.call(ctx, session, f.Farm.RoundTrip(j.Trunk()), false)
 			})
 		}
 		if client.Rank < numberedHosts {
 			s.startNumbered(ctx, filer, client)
+		}
+	}
+	for _, n := range f.loopbackHosts() {
+		if err == nil {
+			_, err = s.keepSession(ctx, f, n.end(), netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), filePort), func(session *traffic.Session) error {
+				return s.call(ctx, session, 0, true)
+			})
 		}
 	}
 	// The lighthouses stand in for other people's machines.
@@ -63,6 +72,12 @@ func (f *farm) startSideTraffic(ctx context.Context) (_ *sideTraffic, err error)
 		s.stop()
 	}
 	return s, err
+}
+
+// loopbackHosts returns a few render hosts, which call themselves.
+func (f *farm) loopbackHosts() []*node {
+	hosts := f.here(plan.Render)
+	return hosts[:min(len(hosts), 10)]
 }
 
 // keepSession has use run a session until ctx ends.
@@ -85,12 +100,12 @@ func (s *sideTraffic) keepSession(ctx context.Context, f *farm, client traffic.E
 	return session, nil
 }
 
-func (s *sideTraffic) call(ctx context.Context, session *traffic.Session, roundTrip time.Duration) error {
+func (s *sideTraffic) call(ctx context.Context, session *traffic.Session, roundTrip time.Duration, loopback bool) error {
 	for seed := uint64(0); ; seed++ {
 		at := time.Now()
 		_, err := session.Get(seed, plan.CallSize)
 		s.mu.Lock()
-		s.calls = append(s.calls, call{at.Sub(s.began), time.Since(at) - roundTrip}) // one that is never answered counts too
+		s.calls = append(s.calls, call{at.Sub(s.began), time.Since(at) - roundTrip, loopback}) // one that is never answered counts too
 		s.mu.Unlock()
 		if err != nil || !traffic.Sleep(ctx, plan.CallEvery-time.Since(at)) {
 			return err

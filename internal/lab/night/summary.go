@@ -35,7 +35,8 @@ func (f *farm) summarise(r *record) Phase {
 	most := rank(r.Workers, 0.9).Done
 	limit, _ := f.Farm.Limit(f.jobs(r.burst), r.outage)
 	p := Phase{
-		Name: r.burst.String(), Limit: limit.Seconds(), Copies: r.Copies, Calls: r.callsUntil(most),
+		Name: r.burst.String(), Limit: limit.Seconds(), Copies: r.Copies,
+		Calls: r.callsUntil(most, false), LoopbackCalls: r.callsUntil(most, true),
 		Half: rank(r.Workers, 0.5).Done.Seconds(), Most: most.Seconds(), Last: rank(r.Workers, 1).Done.Seconds(),
 	}
 	uses := map[plan.Trunk]Series{}
@@ -51,10 +52,10 @@ func (f *farm) summarise(r *record) Phase {
 	return p
 }
 
-func (r *record) callsUntil(end time.Duration) traffic.Percentiles {
+func (r *record) callsUntil(end time.Duration, loopback bool) traffic.Percentiles {
 	var extra []time.Duration
 	for _, c := range r.Calls {
-		if c.At <= end {
+		if c.At <= end && c.Loopback == loopback {
 			extra = append(extra, c.Extra)
 		}
 	}

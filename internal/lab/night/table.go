@@ -11,7 +11,9 @@ import (
 const (
 	// Above these, the lab has not kept up, the hosts' shared cores have held them back, or a VM's neighbours have.
 	mostBehind, mostBusy, mostStolen = 0.02, 0.85, 0.1
-	listedFailures                   = 10
+	// If a call on loopback takes longer, the process that makes the traffic has waited for a core.
+	slowestLoopback = 100 * time.Millisecond
+	listedFailures  = 10
 )
 
 // row is a line of the table. Only some apply to the start.
@@ -46,6 +48,7 @@ func rows() []row {
 		{"Dropped/TCP resent, %", false, func(p Phase) string { return f("%.1f/%.1f", 100*p.Busiest.Dropped, 100*p.Resent) }},
 		{"Datagrams a segment", false, func(p Phase) string { return f("%.2f", p.Datagrams) }},
 		{"Calls: median/p99, +ms", false, func(p Phase) string { return f("%.0f/%.0f", ms(p.Calls.P50), ms(p.Calls.P99)) }},
+		{"On loopback", false, func(p Phase) string { return f("%.0f/%.0f", ms(p.LoopbackCalls.P50), ms(p.LoopbackCalls.P99)) }},
 		{"Stalled jobs; longest, s", false, func(p Phase) string { return f("%d/%d; %.1f", p.Stalls, p.Jobs, p.LongestStall) }},
 		{"CPU-s a Gbit: filer/render", false, func(p Phase) string { return f("%.2f/%.2f", p.FilerCPU, p.RenderCPU) }},
 		{"Cores: filer/others/render/lab, %", true, func(p Phase) string {
@@ -64,6 +67,9 @@ func (p Phase) machineLimit() string {
 	var limits []string
 	if p.Behind > mostBehind || p.BacklogDrops > 0 {
 		limits = append(limits, "lab")
+	}
+	if p.LoopbackCalls.P99 > slowestLoopback {
+		limits = append(limits, "traffic")
 	}
 	if p.RenderLoad.Busy > mostBusy {
 		limits = append(limits, "render")
