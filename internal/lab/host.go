@@ -174,6 +174,10 @@ func (h *Host) AddNetwork(p netip.Prefix) error {
 	return cmp.Or(h.ns.Own(p), h.Links[0].port.Router.Route(p))
 }
 
+// KeepOverlay keeps the host's overlay address its own while no daemon runs. Otherwise Linux drops a half-open
+// connection when it cannot repeat its SYN-ACK, and resets that once the daemon is back.
+func (h *Host) KeepOverlay() error { return h.ns.Own(netns.Single(h.Overlay)) }
+
 // AddRoute gives a host with no NAT one more route over its first link.
 func (h *Host) AddRoute(p netip.Prefix) error { return h.edge.Route(p) }
 

@@ -177,7 +177,12 @@ func (f *farm) shapeTrunks() error {
 // prepare writes a node's config, and has its own cores take its packets.
 func (f *farm) prepare(n *node) (err error) {
 	cpus := f.cores.of(n.Host)
-	if err := cmp.Or(n.machine.Links[0].ReceiveOn(cpus), n.machine.RefuseOverlay()); err != nil || n.software == noTunnel {
+	// A render host calls before its daemon is up, and a server's may be killed.
+	whileDown := n.machine.KeepOverlay
+	if n.Role == plan.Render {
+		whileDown = n.machine.RefuseOverlay
+	}
+	if err := cmp.Or(n.machine.Links[0].ReceiveOn(cpus), whileDown()); err != nil || n.software == noTunnel {
 		return err
 	}
 	o := lab.DaemonOptions{Binary: f.Subject.Binary, Settings: f.Subject.Settings, Limits: lab.Limits{CPUs: cpus, Nicer: trafficPriority}}
