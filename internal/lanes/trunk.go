@@ -19,6 +19,8 @@ const (
 	reasonCrowded = "crowded path"
 	// A lane moves moveRate times a second, for each factor of e by which its weight is below e to the power of -moveBelow.
 	moveRate, moveBelow = 5, 0.2
+	// One of a middling weight moves exploreRate times a second, as no weight shows a path that nobody uses.
+	exploreRate = 0.1
 	// moveChoices paths are probed for one move.
 	moveChoices = 4
 )
@@ -67,7 +69,7 @@ func (w *trunkWatch) balance(now mono.Time) {
 	}
 	w.looked = now
 	i := slices.IndexFunc(w.lanes, func(l *lane) bool {
-		return l.load.Bulk > 0 && l.working(now) && w.host.Rand.Float64() < moveRate*(-math.Log(l.Window().Weight)-moveBelow)*span.Seconds()
+		return l.load.Bulk > 0 && l.working(now) && w.host.Rand.Float64() < movesPerSecond(l.Window().Weight)*span.Seconds()
 	})
 	if i < 0 {
 		return
@@ -82,6 +84,13 @@ func (w *trunkWatch) balance(now mono.Time) {
 	for _, p := range w.choices {
 		w.probe(p, wire.Probe{}, 0, now)
 	}
+}
+
+func movesPerSecond(weight float64) float64 {
+	if math.Log(weight) > moveBelow {
+		return 0
+	}
+	return max(moveRate*(-math.Log(weight)-moveBelow), exploreRate)
 }
 
 // followMove proves the choice that is the first to answer, and then takes it.
