@@ -57,7 +57,7 @@ func (w *trunkWatch) locate(now mono.Time) {
 	}
 }
 
-// balance moves one lane at a time off a crowded path.
+// balance moves one lane at a time off a crowded path. It waits after any tunnel has found a faulty one, which is then the emptiest.
 func (w *trunkWatch) balance(now mono.Time) {
 	if w.moving != nil {
 		w.followMove(now)
@@ -71,7 +71,7 @@ func (w *trunkWatch) balance(now mono.Time) {
 	i := slices.IndexFunc(w.lanes, func(l *lane) bool {
 		return l.load.Bulk > 0 && l.working(now) && w.host.Rand.Float64() < movesPerSecond(l.Window().Weight)*span.Seconds()
 	})
-	if i < 0 {
+	if i < 0 || w.host.faultyPaths.recent(now) {
 		return
 	}
 	w.pairs.prepareDraw(now)
