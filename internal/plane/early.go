@@ -1,47 +1,32 @@
 package plane
 
 import (
-	"bytes"
 	"net/netip"
-	"slices"
 	"sync"
 
+	"laneway/internal/early"
 	"laneway/internal/index"
 	"laneway/internal/mono"
 	"laneway/internal/ranking"
-	"laneway/internal/shape"
 	"laneway/internal/wire"
 )
 
 const (
-	// maxEarly bounds the heldCost of what comes while a handshake reply is read. After a pause, that is a socket's whole backlog.
-	maxEarly = 32 << 20
 	// earlyBatch is how many are opened at once, which sizes buffers that are kept.
 	earlyBatch        = 512
 	maxNebulaDatagram = 9001
 )
 
-// early keeps the latest data for the indexes of handshakes under way. A Nebula responder sends on a
-// new tunnel straight after its reply, and that data is here before the reply
-// has been read.
-type early struct {
+// expectations is the indexes that are expected though no session has them, and the data that has come for those.
+type expectations struct {
 	// expected has the overlay address that each handshake is for.
 	expected index.Table[netip.Addr]
-	// probes has the other indexes that are expected, though no session has them: the prefixes of our probes.
+	// probes has the prefixes of our probes.
 	probes index.Table[Tunnel]
 
 	mu   sync.Mutex
-	kept []earlyDatagram
-	cost int64
+	kept early.Store
 	in   *Inbound
-}
-
-type earlyDatagram struct {
-	index wire.Index
-	data  []byte
-	from  Path
-	stamp mono.Time
-	swept bool // a sweep has found that no handshake awaits it
 }
 
 // Expect says that a handshake with this local index awaits the reply of the host with an overlay address.
@@ -76,13 +61,7 @@ func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path, stamp mono.Tim
 	if p.sessions.Get(index) != nil {
 		return false
 	}
-	for e.cost += heldCost(b); e.cost > int64(p.TableLimit(maxEarly)); {
-		p.drop(DropUnknownIndex, 1)
-		e.cost -= heldCost(e.kept[0].data)
-		e.kept[0] = earlyDatagram{}
-		e.kept = e.kept[1:]
-	}
-	e.kept = append(e.kept, earlyDatagram{index: index, data: bytes.Clone(b), from: *from, stamp: stamp})
+	p.drop(DropUnknownIndex, e.kept.Keep(early.Datagram{Index: index, Data: b, From: *from, Stamp: stamp}, p.TableLimit(early.MaxCost)))
 	if old := p.peers.primary(*addr); old != nil {
 		old.peer.ranking.NoteUnranked(wayOf(from), stamp, ranking.ReplyWait)
 	}
@@ -95,37 +74,23 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.in.unlisted = t.base
-	e.kept = slices.DeleteFunc(e.kept, func(d earlyDatagram) bool {
-		if d.index == t.base.local {
-			e.cost -= heldCost(d.data)
-			if t.peer.ranking.Passed(wayOf(&d.from), d.stamp) {
-				p.drop(DropLate, 1)
-			} else if e.in.Open(GSOBatch{Data: d.data}, d.from, d.stamp, now); len(e.in.opened) == earlyBatch {
-				e.in.Commit(now)
-			}
+	e.kept.Take(t.base.local, func(d early.Datagram) {
+		if t.peer.ranking.Passed(wayOf(&d.From), d.Stamp) {
+			p.drop(DropLate, 1)
+			return
 		}
-		return d.index == t.base.local
+		e.in.Open(GSOBatch{Data: d.Data}, d.From, d.Stamp, now)
+		if len(e.in.opened) == earlyBatch {
+			e.in.Commit(now)
+		}
 	})
 	e.in.unlisted = nil
 	e.in.Commit(now)
 	return p.sessions.Put(t.base.local, t.base)
 }
 
-// sweep drops what no handshake has awaited since the last one. A busy host may take many seconds to read a reply.
-func (e *early) sweep() {
+func (e *expectations) sweep() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	var young []earlyDatagram
-	for _, d := range e.kept {
-		if !d.swept {
-			d.swept = e.expected.Get(d.index) == nil
-			young = append(young, d)
-		} else {
-			e.cost -= heldCost(d.data)
-		}
-	}
-	e.in.plane.drop(DropUnknownIndex, len(e.kept)-len(young))
-	e.kept = young
+	e.in.plane.drop(DropUnknownIndex, e.kept.Sweep(func(i wire.Index) bool { return e.expected.Get(i) != nil }))
 }
-
-func heldCost(datagram []byte) int64 { return int64(shape.Cost(1, len(datagram))) }

@@ -1,11 +1,10 @@
 package plane
 
 import (
-	"encoding/binary"
 	"math"
 
+	"laneway/internal/hop"
 	"laneway/internal/mono"
-	"laneway/internal/offload"
 	"laneway/internal/order"
 	"laneway/internal/packet"
 	"laneway/internal/wire"
@@ -26,7 +25,7 @@ type frameReader struct {
 	// frameStamp is when the run in hand reached the kernel.
 	frameStamp mono.Time
 	// These are scratch.
-	label           runLabel
+	label           hop.Label
 	parts, released [][]byte
 }
 
@@ -40,34 +39,6 @@ type frameRun struct {
 	// stamp is when the last reached the kernel. Of chunks only the newest is timed, so a run of them may span many GSO batches.
 	stamp mono.Time
 	timed bool // it has some other datagram
-}
-
-// runLabel is the first of a run's parts. The guard joins the parts of a run that it holds, so this says what they are:
-// the entry's index, the channel, how many datagrams follow, and the length of each.
-type runLabel []byte
-
-const runLabelLen = 4 + 1 + 2
-
-func (l runLabel) of(r *frameRun, datagrams [][]byte) runLabel {
-	be := binary.BigEndian
-	l = be.AppendUint16(append(be.AppendUint32(l[:0], uint32(r.relay.name.Index)), r.channel), uint16(len(datagrams)))
-	for _, d := range datagrams {
-		l = be.AppendUint16(l, uint16(len(d)))
-	}
-	return l
-}
-
-func (l runLabel) entry() wire.Index { return wire.Index(binary.BigEndian.Uint32(l)) }
-func (l runLabel) channel() uint8    { return l[4] }
-
-// split appends the datagrams that have been joined to l.
-func (l runLabel) split(datagrams [][]byte) [][]byte {
-	end := runLabelLen + 2*int(binary.BigEndian.Uint16(l[5:]))
-	for lengths, rest := l[runLabelLen:end], l[end:]; len(lengths) > 0; lengths = lengths[2:] {
-		n := binary.BigEndian.Uint16(lengths)
-		datagrams, rest = append(datagrams, rest[:n]), rest[n:]
-	}
-	return datagrams
 }
 
 func (d *datagram) frameHeader() wire.FrameHeader { return wire.FrameHeader(d.chunk) }
@@ -203,7 +174,7 @@ func (in *Inbound) passFrames(rx *receiver, ticket uint64, now mono.Time) {
 		r := &in.frameRuns[i]
 		if r.relay != nil {
 			r.relay.sample(false, rest[:r.count]...)
-			in.label = in.label.of(r, rest[:r.count])
+			in.label = in.label.Of(r.relay.name.Index, r.channel, rest[:r.count])
 			in.parts = append(append(in.parts[:0], in.label), rest[:r.count]...)
 			r.Parts, rest = in.parts, rest[r.count:]
 		}
@@ -229,19 +200,19 @@ type frameSink Inbound
 func (s *frameSink) Straggler() { s.plane.drop(DropLate, 1) }
 
 func (s *frameSink) Deliver(parts [][]byte) {
-	in, label, datagrams, stamp, now := (*Inbound)(s), runLabel(parts[0]), parts[1:], s.frameStamp, s.now
+	in, label, datagrams, stamp, now := (*Inbound)(s), hop.Label(parts[0]), parts[1:], s.frameStamp, s.now
 	if len(datagrams) == 0 {
-		in.released = label.split(in.released[:0])
+		in.released = label.Split(in.released[:0])
 		datagrams, stamp = in.released, now
 		defer clear(datagrams)
 	}
-	switch r := in.plane.relays.Get(label.entry()); {
+	switch r := in.plane.relays.Get(label.Entry()); {
 	case r == nil:
 		in.plane.drop(DropNoRelay, len(datagrams))
 	case !r.forwards.Load():
 		in.commitFramed(r, datagrams, stamp, now)
 	default:
-		in.passOn(r, label.channel(), datagrams, now)
+		in.passOn(r, label.Channel(), datagrams, now)
 	}
 }
 
@@ -250,24 +221,11 @@ func (in *Inbound) commitFramed(r *Relay, datagrams [][]byte, stamp, now mono.Ti
 	inner := in.nestedInbound()
 	for len(datagrams) > 0 {
 		in.queuedFrames = wire.ClaimedChunkHeader(datagrams[0])&wire.ChunkQueued != 0
-		gso, n := closeUp(datagrams)
+		gso, n := hop.CloseUp(datagrams)
 		inner.Open(gso, r.Path(), stamp, now)
 		datagrams = datagrams[n:]
 	}
 	inner.Commit(now)
-}
-
-// closeUp makes a GSO batch of the first n datagrams, whose frames lay in one. It moves them over the frames' tags and headers.
-func closeUp(datagrams [][]byte) (gso GSOBatch, n int) {
-	gso = GSOBatch{Data: datagrams[0], Segment: len(datagrams[0])}
-	for n = 1; n < len(datagrams); n++ {
-		last, next, frame := datagrams[n-1], datagrams[n], gso.Segment+wire.FrameOverhead
-		if len(last) != gso.Segment || len(next) > gso.Segment || cap(last) < frame || !offload.Adjoins(last[:frame], next) {
-			break
-		}
-		gso.Data = append(gso.Data, next...)
-	}
-	return gso, n
 }
 
 // passOn forwards datagrams that came through r as lane data.

@@ -481,13 +481,8 @@ func (t *Tunnel) InheritOrder(saved *handover.Order, now mono.Time) {
 }
 
 // Early returns the data that has come for an index that is expected.
-func (p *Plane) Early(index wire.Index, now mono.Time) (saved []handover.Early) {
-	for _, d := range p.early.kept {
-		if d.index == index {
-			saved = append(saved, handover.Early{Data: d.data, From: d.from.Save(), Age: now.Sub(d.stamp)})
-		}
-	}
-	return saved
+func (p *Plane) Early(index wire.Index, now mono.Time) []handover.Early {
+	return p.early.kept.Save(index, now)
 }
 
 // InheritEarly is Expect, with what Early returned in another process.

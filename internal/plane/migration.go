@@ -1,7 +1,6 @@
 package plane
 
 import (
-	"slices"
 	"time"
 
 	"laneway/internal/hop"
@@ -116,45 +115,17 @@ func (t Nebula) LeaveFirstWindow(now mono.Time) {
 	}
 }
 
-// SealedClose is a whole datagram that ends a tunnel at its peer. It can be sent when the tunnel and its keys have gone.
-type SealedClose [wire.Overhead]byte
-
-// SealClose returns the same on each call. Its counter is one that nothing else uses, and is above any replay window.
-// It also records our own index.
-func (t Nebula) SealClose() SealedClose {
-	own := &t.plane.own
-	own.mu.Lock()
-	defer own.mu.Unlock()
-	return t.sealClose(nebulaLimit + uint64(^t.base.local))
+// SealClose returns the same on each call, with single.CloseCounter.
+func (t Nebula) SealClose() single.Close {
+	return single.SealClose(&t.nebula.tx.key, t.base.remote, single.CloseCounter(t.base.local))
 }
 
 // SealFinalClose returns one with the next counter. It is for a tunnel that will send nothing more, or it could fall out of the peer's window.
-func (t Nebula) SealFinalClose(now mono.Time) SealedClose {
+func (t Nebula) SealFinalClose(now mono.Time) single.Close {
 	own := &t.plane.own
 	own.mu.Lock()
 	defer own.mu.Unlock()
-	return t.sealClose(own.out.skip(t.Tunnel, 1, now))
-}
-
-// sealClose is called under ownSender.mu.
-func (t Nebula) sealClose(counter uint64) SealedClose {
-	header := wire.Header{Type: wire.TypeClose, Index: t.base.remote, Counter: counter}.Append(nil)
-	return SealedClose(t.nebula.tx.key.Seal(slices.Clone(header), t.plane.own.out.nonce.Of(&t.nebula.tx.key, counter), nil, header))
-}
-
-// Index returns the one that the peer chose for the tunnel.
-func (c SealedClose) Index() wire.Index {
-	h, _ := wire.ParseHeader(c[:]) // it is long enough
-	return h.Index
-}
-
-// LocalIndex returns the one that this host chose for the tunnel, or 0 if the close does not record it.
-func (c SealedClose) LocalIndex() wire.Index {
-	h, _ := wire.ParseHeader(c[:])
-	if h.Counter <= nebulaLimit {
-		return 0
-	}
-	return ^wire.Index(h.Counter - nebulaLimit)
+	return single.SealClose(&t.nebula.tx.key, t.base.remote, own.out.skip(t.Tunnel, 1, now))
 }
 
 // skip leaves n counters of Nebula's session unused. It returns the first, or nebulaLimit if they have run out.

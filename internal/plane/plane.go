@@ -18,7 +18,7 @@
 //
 // A thread that holds one of these locks takes only later ones. experiments/lock-order lists the pairs that tests take.
 //
-//  1. holdTimers.expiring, early, ownSender: each guards an Inbound or Outbound that no thread owns. Then a cap's turn to release.
+//  1. holdTimers.expiring, expectations, ownSender: each guards an Inbound or Outbound that no thread owns. Then a cap's turn to release.
 //  2. A channel's entry in frameGuard, under which its frames are opened or forwarded.
 //  3. receiver, then repair.Receiver, then repair.Reassembly, then ranking or a flow's entry in guard.
 //  4. A queue's Ingress, then peerStreams.
@@ -133,7 +133,7 @@ type Plane struct {
 	wakeups wakeups
 	pacers  single.Pacers[*sender]
 	streams hostStreams
-	early   early
+	early   expectations
 	strays  []mono.Instant // when EventUnknownIndex was last raised, by index
 	drops   [NumDrops]atomic.Uint64
 	retired traffic // of tunnels since removed

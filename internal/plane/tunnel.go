@@ -21,9 +21,9 @@ import (
 
 // Limits on the use of one key.
 const (
-	// nebulaRekey is where Nebula 1.11.1 makes a new tunnel. Sending stops at nebulaLimit, over 60 times further, and the 2^32 counters from there are SealClose's.
+	// nebulaRekey is where Nebula 1.11.1 makes a new tunnel. Sending stops at nebulaLimit, over 60 times further.
 	nebulaRekey = 1 << 34
-	nebulaLimit = 1<<40 - 1<<32
+	nebulaLimit = single.Limit
 
 	// RekeyPackets and RekeyBytes are half of what RFC 9001 allows AES-GCM.
 	RekeyPackets = 1 << 27

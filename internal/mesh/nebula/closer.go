@@ -8,7 +8,7 @@ import (
 
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
-	"laneway/internal/plane"
+	"laneway/internal/single"
 	"laneway/internal/timer"
 	"laneway/internal/wire"
 )
@@ -49,15 +49,15 @@ func (c *Closer) Record() *SealedCloses { return c.record }
 type closeState struct {
 	// ensured says that it has been made due, and fenced that a fence has it. Either then takes it off the record.
 	ensured, fenced bool
-	final           plane.SealedClose
+	final           single.Close
 	// unstranded says that the tunnel came of a call to a stranded peer.
 	unstranded bool
 }
 
 // finalClose returns the close of a tunnel that has ended. Unlike the one on record it has the next counter, so Nebula counts no loss for it.
-func finalClose(t *hostmap.Tunnel, now mono.Time) plane.SealedClose {
+func finalClose(t *hostmap.Tunnel, now mono.Time) single.Close {
 	s := hostmap.StateOf[closeState](t)
-	if s.final == (plane.SealedClose{}) {
+	if s.final == (single.Close{}) {
 		s.final = t.Nebula().SealFinalClose(now)
 	}
 	return s.final
@@ -81,7 +81,7 @@ type dueCloses struct {
 }
 
 type dueClose struct {
-	sealed plane.SealedClose
+	sealed single.Close
 	// tunnel is nil if it was an earlier daemon's.
 	tunnel *hostmap.Tunnel
 	// stranded says that it was relayed. No recv_error may then tell the peer that it is lost, so the peer is called.
@@ -101,7 +101,7 @@ func (c *Closer) CloseLost(record []byte, now mono.Time) error {
 }
 
 // lives reports whether this host has the tunnel that a close would end.
-func (c *Closer) lives(sealed plane.SealedClose, at holder) bool {
+func (c *Closer) lives(sealed single.Close, at holder) bool {
 	return slices.ContainsFunc(c.Table.WithRemoteIndex(sealed.Index()), func(t *hostmap.Tunnel) bool { return t.Peer.Addr == at.peer })
 }
 

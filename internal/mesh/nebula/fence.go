@@ -8,6 +8,7 @@ import (
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
+	"laneway/internal/single"
 	"laneway/internal/timer"
 	"laneway/internal/wire"
 )
@@ -45,7 +46,7 @@ type former struct {
 	way   way
 	// tunnel is nil once it has ended. close is then to be sent, and saved is in the record for the next daemon.
 	tunnel       *hostmap.Tunnel
-	close, saved plane.SealedClose
+	close, saved single.Close
 }
 
 // fence is one peer's former tunnels.

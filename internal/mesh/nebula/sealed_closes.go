@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"laneway/internal/plane"
+	"laneway/internal/single"
 	"laneway/internal/wire"
 )
 
@@ -18,7 +18,7 @@ const SealedClosesVersion = 1
 
 const (
 	savedAddrLen  = 16
-	savedCloseLen = savedAddrLen + len(plane.SealedClose{})
+	savedCloseLen = savedAddrLen + len(single.Close{})
 )
 
 // SealedCloses has a close for each tunnel that a Nebula may hold to this host. The daemon keeps it on disk, so that
@@ -28,7 +28,7 @@ type SealedCloses struct {
 	changed chan struct{}
 
 	mu    sync.Mutex
-	peers map[plane.SealedClose]holder
+	peers map[single.Close]holder
 }
 
 // holder is the Nebula that has a tunnel.
@@ -38,7 +38,7 @@ type holder struct {
 }
 
 func newSealedCloses(own netip.Addr) *SealedCloses {
-	return &SealedCloses{own: own, changed: make(chan struct{}, 1), peers: map[plane.SealedClose]holder{}}
+	return &SealedCloses{own: own, changed: make(chan struct{}, 1), peers: map[single.Close]holder{}}
 }
 
 // Changed is ready if Encode may return something new.
@@ -48,16 +48,16 @@ func (s *SealedCloses) Changed() <-chan struct{} { return s.changed }
 func (s *SealedCloses) Encode() []byte { return s.encode(s.all()) }
 
 // all returns a copy of the closes, with their peers.
-func (s *SealedCloses) all() map[plane.SealedClose]holder {
+func (s *SealedCloses) all() map[single.Close]holder {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return maps.Clone(s.peers)
 }
 
-func (s *SealedCloses) encode(peers map[plane.SealedClose]holder) []byte {
+func (s *SealedCloses) encode(peers map[single.Close]holder) []byte {
 	own := s.own.As16()
 	b := append(make([]byte, 0, savedAddrLen+len(peers)*savedCloseLen), own[:]...)
-	for _, sealed := range slices.SortedFunc(maps.Keys(peers), func(a, b plane.SealedClose) int { return bytes.Compare(a[:], b[:]) }) {
+	for _, sealed := range slices.SortedFunc(maps.Keys(peers), func(a, b single.Close) int { return bytes.Compare(a[:], b[:]) }) {
 		addr := peers[sealed].peer.As16()
 		b = append(append(b, addr[:]...), sealed[:]...)
 		if peers[sealed].relayed {
@@ -67,11 +67,11 @@ func (s *SealedCloses) encode(peers map[plane.SealedClose]holder) []byte {
 	return b
 }
 
-func (s *SealedCloses) add(sealed plane.SealedClose, at holder) {
+func (s *SealedCloses) add(sealed single.Close, at holder) {
 	s.change(func() { s.peers[sealed] = at })
 }
 
-func (s *SealedCloses) remove(sealed plane.SealedClose) {
+func (s *SealedCloses) remove(sealed single.Close) {
 	s.change(func() { delete(s.peers, sealed) })
 }
 
@@ -87,7 +87,7 @@ func (s *SealedCloses) change(edit func()) {
 
 type savedClose struct {
 	holder
-	sealed plane.SealedClose
+	sealed single.Close
 }
 
 // decodeCloses returns nothing for another host's record, such as one in a copied machine image. That host's tunnels may be alive.
@@ -102,7 +102,7 @@ func decodeCloses(b []byte, own netip.Addr) (closes []savedClose, err error) {
 		if h, err := wire.ParseHeader(entry[savedAddrLen:]); err != nil || h.Type != wire.TypeClose {
 			return nil, errors.New("the record of tunnels holds something other than a close")
 		}
-		saved := savedClose{holder{peer: netip.AddrFrom16([savedAddrLen]byte(entry)).Unmap()}, plane.SealedClose(entry[savedAddrLen:])}
+		saved := savedClose{holder{peer: netip.AddrFrom16([savedAddrLen]byte(entry)).Unmap()}, single.Close(entry[savedAddrLen:])}
 		if last := len(closes) - 1; last >= 0 && closes[last].sealed == saved.sealed {
 			closes[last].relayed = true
 		} else {

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"testing"
 
-	"laneway/internal/plane"
+	"laneway/internal/single"
 	"laneway/internal/wire"
 )
 
 var recordOwner = netip.MustParseAddr("10.0.0.1")
 
-func closeFor(index wire.Index) (sealed plane.SealedClose) {
+func closeFor(index wire.Index) (sealed single.Close) {
 	wire.Header{Type: wire.TypeClose, Index: index}.Append(sealed[:0])
 	return sealed
 }
@@ -37,7 +37,7 @@ func FuzzDecodeCloses(f *testing.F) {
 	f.Add(s.Encode()[1:])
 	s.add(closeFor(1), holder{peer: recordOwner.Next()})
 	f.Add(s.Encode())
-	s.add(plane.SealedClose{}, holder{peer: recordOwner.Next()})
+	s.add(single.Close{}, holder{peer: recordOwner.Next()})
 	f.Add(s.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		closes, _ := decodeCloses(b, recordOwner)
