@@ -33,4 +33,21 @@ A host that keeps up so sends as it did, with no further wake-up. The simulation
 
 ## What is left
 
-The control goroutine is still 76 to 85% busy in an arrival, and the four workers about 72%.
+**The target of 3 s is missed.** The control goroutine is still 76 to 85% busy in an arrival. Of the 1.6 s that it runs in 2 s:
+
+| Part | s | A way out, untried |
+|---|---|---|
+| Replies to tests | 0.32 | They have a counter of Nebula's session, so are sent at once, after the outbox. One to a Laneway could be posted |
+| Routes of the handshakes that found the 512 places taken | 0.22 | Say "later" only once the route is known |
+| Allocation, which overlaps the others | 0.35 | |
+
+Single runs on a host that took some of the VM's time: six workers gave 4.2 s, and with `GOGC` at 400 as well, 5.1. Neither was kept.
+After a crash the first peers learn of it only from their next ping, and half are back in 2.4 s. In one run each, a relay's pairs all met in 6.6 s, and 10,000 pings a second took 90% of a core.
+
+**A path that dies in the seconds after an arrival** leaves flows [silent for over 3 s](bugs/late-hub-fails-over-slowly.md), before and after. In two of three profiled runs here the control goroutine was then under half busy, so shards alone would not cure it.
+
+## Toward shards of `lanes`
+
+`lanes` called the mesh by 15 functions, some in the middle of a step. Eight are now events, which the mesh takes in its next turn, and four are snapshots.
+The simulation and 50 end-to-end tests of NATs, links and MTUs passed with no change. That shows that nothing depended on the calls being synchronous.
+Still shared are `Remotes`, which reads discovery, `Submit`, `Condition`, the probe budget, the `uplink.Set`, and a relayed driver's look at its hop's.

@@ -15,6 +15,7 @@
 | `tail` | Each post-idle flow's last segment | A batch, or a choice | Which go again |
 | `ranking` | The order of a peer's epochs or tunnels | An arrival | A rank, or a time to wait for |
 | `withhold` | Late retries and window updates | A packet, and its flow's route | Keep it, or send these first |
+| `early` | Data that has come before its handshake's reply is read | A datagram | What it has dropped for room |
 | `fragment`, `ecn` | A fragment's flow, and a lane's marks | A packet | Its flow, or its field |
 
 `Tunnel.Lanes()` and `Tunnel.Nebula()` then took 42 methods. They embed the `Tunnel`, so they cost nothing and hide nothing. They say whom a method serves.
@@ -25,7 +26,7 @@
 `scripts/same-traffic` ran against e3a2b90a three times: after `seal` and `index`, after the next three leaves, and after the rest. All of some 2,800 scenarios sent the same bytes at the same times, but one.
 `TestUpgradesAtRandomInAMixedFleet` has another digest in each of six runs of e3a2b90a itself, with the same number of datagrams, so it shows nothing.
 
-`withhold` came later, and was compared in the 131 scenarios of outages, windows, retries, gateways and pauses, which were all equal.
+`early` and some smaller parts had a fourth run, against their parent. `withhold` was compared in the 131 scenarios of outages, windows, retries, gateways and pauses, which were all equal.
 
 `BenchmarkCarry` takes one read from one plane's device to another's. In seven runs of each in turn, on a busy VM, it showed no change:
 
