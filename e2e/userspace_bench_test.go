@@ -13,17 +13,20 @@ import (
 	"github.com/prometheus/procfs"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 )
 
-// BenchmarkUserspace times transfers from a to b, each of which has a TUN device or runs in user space. Run it with -benchtime 1x.
+// BenchmarkUserspace times transfers from a to b, each of which has a TUN device, runs in user space, or is a Nebula. Run it with -benchtime 1x.
 func BenchmarkUserspace(b *testing.B) {
 	lossy := lab.Path{Rate: 200 * lab.Mbit, Queue: 20 * time.Millisecond, Delay: 10 * time.Millisecond, Loss: 0.001}
+	far := lossy
+	far.Delay = 40 * time.Millisecond
 	for _, network := range []struct {
 		name string
 		lab.Options
-	}{{"unshaped", lab.Options{}}, {"lossy", lab.Options{Plain: true, Path: lossy}}} {
+	}{{"unshaped", lab.Options{}}, {"lossy", lab.Options{Plain: true, Path: lossy}}, {"far", lab.Options{Plain: true, Path: far}}} {
 		for _, transfers := range []int{8, 1} {
-			for _, ends := range [][2]string{{"tun", "tun"}, {"user", "user"}, {"user", "tun"}, {"tun", "user"}} {
+			for _, ends := range [][2]string{{"tun", "tun"}, {"user", "user"}, {"user", "tun"}, {"tun", "user"}, {"user", "nebula"}, {"tun", "nebula"}} {
 				b.Run(fmt.Sprintf("%s/%d/%s-%s", network.name, transfers, ends[0], ends[1]), func(b *testing.B) {
 					timeTransfers(b, network.Options, transfers, ends)
 				})
@@ -34,7 +37,10 @@ func BenchmarkUserspace(b *testing.B) {
 
 func timeTransfers(b *testing.B, o lab.Options, transfers int, ends [2]string) {
 	const port, warmUp, window = 7000, 3 * time.Second, 5 * time.Second
-	options := map[string]lab.DaemonOptions{"tun": software(b, ours), "user": inUserspace(b, lab.Settings{"userspace.expose": port})}
+	options := map[string]lab.DaemonOptions{
+		"tun": software(b, ours), "nebula": roomyIfNebula(b, binaries.Latest),
+		"user": inUserspace(b, lab.Settings{"userspace.expose": port}),
+	}
 	_, nodes := newFleet(b, o, options[ends[0]], options[ends[1]])
 	from, to := nodes[0], nodes[1]
 	sink, err := to.Host.Listen(port)

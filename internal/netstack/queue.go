@@ -1,15 +1,13 @@
 package netstack
 
 import (
-	"fmt"
 	"slices"
 	"sync"
-	"unsafe"
 
-	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 
 	"laneway/internal/offload"
+	"laneway/internal/pump"
 )
 
 // maxQueued bounds a queue's packets, as tun.MinTxQueue does a ring's. TCP's share their bytes with its send buffer.
@@ -17,48 +15,33 @@ const maxQueued = 4096
 
 // queue has packets that the stack has sent.
 type queue struct {
-	event int // an eventfd
-
-	mu sync.Mutex
+	mu   sync.Mutex
+	bell pump.Bell // rings from when a packet is added until a read finds none
 	// packets[next:] wait.
 	packets []*stack.PacketBuffer
 	next    int
-	state   queueState
+	closed  bool
 }
-
-type queueState uint8
-
-const (
-	quiet     queueState = iota // it is empty, and event is not readable
-	signalled                   // event is readable, until a read finds it empty
-	closed
-)
 
 func newQueue() (*queue, error) {
-	event, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if err != nil {
-		return nil, fmt.Errorf("create an event: %w", err)
-	}
-	return &queue{event: event}, nil
+	bell, err := pump.NewBell()
+	return &queue{bell: bell}, err
 }
 
-func (q *queue) FD() int { return q.event }
+func (q *queue) FD() int { return q.bell.FD() }
 
 // add reports false if there is no room.
 func (q *queue) add(p *stack.PacketBuffer) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.packets)-q.next == maxQueued || q.state == closed {
+	if len(q.packets)-q.next == maxQueued || q.closed {
 		return false
 	}
 	if q.next > len(q.packets)/2 {
 		q.packets, q.next = slices.Delete(q.packets, 0, q.next), 0
 	}
 	q.packets = append(q.packets, p.IncRef())
-	if q.state == quiet {
-		q.state = signalled
-		q.count(unix.SYS_WRITE)
-	}
+	q.bell.Set(true)
 	return true
 }
 
@@ -68,17 +51,10 @@ func (q *queue) take() (p *stack.PacketBuffer) {
 	if q.next < len(q.packets) {
 		p, q.packets[q.next] = q.packets[q.next], nil
 		q.next++
-	} else if q.state == signalled {
-		q.state = quiet
-		q.count(unix.SYS_READ)
+	} else if !q.closed {
+		q.bell.Set(false)
 	}
 	return p
-}
-
-// count raises the event or clears it. The state keeps either from failing.
-func (q *queue) count(call uintptr) {
-	one := uint64(1)
-	_, _, _ = unix.RawSyscall(call, uintptr(q.event), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one))
 }
 
 // Read implements plane.Queue.
@@ -104,6 +80,6 @@ func (q *queue) Read(buf []byte) (int, error) {
 func (q *queue) close() error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.state, q.packets, q.next = closed, nil, 0
-	return unix.Close(q.event)
+	q.closed, q.packets, q.next = true, nil, 0
+	return q.bell.Close()
 }

@@ -22,8 +22,11 @@ const nic = 1
 // A connection's buffers begin small, and grow with its rate.
 var (
 	sendBuffer    = tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: 256 << 10, Max: 4 << 20}
-	receiveBuffer = tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: 1 << 20, Max: 8 << 20}
+	receiveBuffer = tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: 256 << 10, Max: 8 << 20}
 )
+
+// newTCP has Reno. gVisor's CUBIC takes many seconds over a loss in slow start. See journal/userspace.md.
+var newTCP = tcp.NewProtocol
 
 // Stack has the host's overlay addresses, and forwards nothing. All methods but Close are safe from any thread.
 type Stack struct {
@@ -40,12 +43,11 @@ func New(networks []netip.Prefix, cfg config.Tun, queues int) (*Stack, error) {
 	}
 	s := &Stack{link: l, networks: networks, stack: stack.New(stack.Options{
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},
-		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol, icmp.NewProtocol4, icmp.NewProtocol6},
+		TransportProtocols: []stack.TransportProtocolFactory{newTCP, udp.NewProtocol, icmp.NewProtocol4, icmp.NewProtocol6},
 		HandleLocal:        true,
 	})}
-	congestion := tcpip.CongestionControlOption("cubic")
 	var errs []error
-	for _, option := range []tcpip.SettableTransportProtocolOption{&sendBuffer, &receiveBuffer, &congestion} {
+	for _, option := range []tcpip.SettableTransportProtocolOption{&sendBuffer, &receiveBuffer} {
 		errs = append(errs, translate(s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, option)))
 	}
 	errs = append(errs, translate(s.stack.CreateNIC(nic, l)))

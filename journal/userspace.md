@@ -1,0 +1,57 @@
+# A host with no TUN device
+
+**Problem.** Farms rent GPU containers that have no `/dev/net/tun` and no capability. There `join` worked and the daemon exited, and `tun.disabled` let no program use the overlay. A model that tried Laneway as a farm's operator
+needed Tailscale beside it for that reason.
+
+**Targets.** With both ends in user space, through SOCKS5: 30% of our TUN's rate for 8 transfers, in 250 MB; and 80% of 8 × 200 Mbit/s with 0.1% loss.
+Tailscale 1.102.5 had been timed earlier on four vCPUs at 1.9 Gbit/s in 925 MB, and at 123 Mbit/s. It was not timed in turn with this.
+
+## The seam
+
+`pump.Run` took a `*tun.Device`. It now takes a `pump.Device`, which has queues with a descriptor and a writer for each thread. That is one more indirect call for each write, and none for each packet.
+
+| Option | Why not |
+|---|---|
+| A socket pair in place of the TUN queue | Two more copies and system calls for each packet |
+| gVisor's `channel` link, read by a goroutine | One queue, and a goroutine between TCP and the workers |
+| **Queues of gVisor's own packets, each with an eventfd** | Chosen. A worker copies a packet once, into the buffer that a stream keeps |
+
+The link says that it has the host's GSO, so gVisor hands over super-packets of 64 kB with no checksum, as the kernel does. They get a virtio header, and `plane` cannot tell the two devices apart. Windows, repair and lanes needed no change.
+In the other direction joined writes go in whole. gVisor checks all of a link's checksums or none, so the link checks those of packets that were not joined.
+
+`tellSender` delivers with an `Ingress` locked, and gVisor answers some packets inside that call. Its answers only join a queue, so that cannot deadlock.
+
+Three things that gVisor's `gonet` leaves out had to be added. It never calls `ModerateRecvBuf`, so a receive buffer stays at its first size. It has no way to reset. And it turns errors into text, so a SOCKS reply could not say "refused".
+
+## The proxies
+
+`github.com/things-go/go-socks5` was not available from the module proxy, so SOCKS5 is our own: 190 lines with UDP. The HTTP proxy is `httputil.ReverseProxy`, which rewrites a query that it cannot parse unless it is given the original back.
+
+**A failure must not look like an end.** A proxy that closes its client's socket when the far side resets gives the program a short file and no error. So each side is reset with the other. Local sockets have `SO_LINGER` 0 until they end cleanly,
+so a daemon that is killed resets them too. A Unix socket cannot be reset, so `laneway nc` and the daemon exchange HTTP chunks. A first `nc` exited at the peer's FIN, which would have cut an upload short with status 0.
+
+A lookup goes through the status code, which takes the control goroutine. So answers are kept for 5 s.
+
+## The one gap: gVisor's CUBIC
+
+The first build met the unshaped target at once (8.2 Gbit/s beside the TUN's 11.9, in 139 MB), and missed the lossy one: 1,159 of 1,600 Mbit/s.
+The guess was gVisor's RACK, which Tailscale turns off. Its counters showed no timeout and no spurious recovery. One flow of eight had lost a packet in its first round trips, before it became a stream, and had left slow start at 33 segments.
+CUBIC then added 22 a second, where the others held 700 to 1,000.
+
+Mbit/s for 8 transfers, each run in turn, on four vCPUs of a machine whose other cores were busy:
+
+| | CUBIC | Reno | Reno with no RACK |
+|---|---|---|---|
+| 20 ms, 0.1% loss | 1,439, 1,202, 1,416, 963 | 1,453, 1,432, 1,326, 1,231 | 1,381, 1,463, 1,450, 1,470 |
+| 80 ms, 0.1% loss | 808, 1,043 | 1,140, 1,102 | 1,158, 766 |
+| To Nebula, 20 ms, 0.1% loss | 136, 136 | 163, 172 | 166, 168 |
+| To Nebula, unshaped | 1,827, 1,755 | 2,258, 1,666 | 2,217, 1,540 |
+
+With TUN devices, one run each: 1,492, 1,000, 143 and 1,866. Reno beats CUBIC wherever there is loss, and costs 20 MB more. Turning RACK off is not clearly better, and gives up the tail-loss probe that calls need, so it stays on.
+gVisor has no way to plug in another controller. The root cause is the loss that a flow sees before repair covers it.
+
+## Not done
+
+- gVisor has no limit on all its connections' memory together, as `tcp_mem` is. The bounds are for each connection and each listener.
+- No container engine, Kubernetes or sandboxed runtime was run. A sandbox that lacks netlink or `SO_REUSEPORT` programs may need more.
+- The recorded chaos has no such hosts.
