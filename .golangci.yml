@@ -70,7 +70,7 @@ linters:
             - {pkg: laneway/internal/fleet, desc: *later}
         linux:
           list-mode: lax
-          files: ["!$test", "**/internal/**", *proof, *wiring, *fleet, &linux "!**/internal/{tun,udp,nic,nldump,affinity,pump,netstack,proxy,upgrade,dns,statedir,safefile}/**"]
+          files: ["!$test", "**/internal/**", *proof, *wiring, *fleet, &linux "!**/internal/{tun,udp,nic,nldump,affinity,pump,netstack,proxy,tcp,upgrade,dns,statedir,safefile}/**"]
           deny:
             - {pkg: laneway/internal/tun, desc: *later}
             - {pkg: laneway/internal/udp, desc: *later}
@@ -79,6 +79,7 @@ linters:
             - {pkg: laneway/internal/pump, desc: *later}
             - {pkg: laneway/internal/netstack, desc: *later}
             - {pkg: laneway/internal/proxy, desc: *later}
+            - {pkg: laneway/internal/tcp, desc: *later}
             - {pkg: laneway/internal/upgrade, desc: *later}
             - {pkg: laneway/internal/dns, desc: *later}
             - {pkg: laneway/internal/statedir, desc: *later}
@@ -119,7 +120,7 @@ linters:
         fleet:
           list-mode: lax
           files: ["!$test", "**/internal/fleet/**"]
-          allow: [laneway/internal/config, laneway/internal/pki, laneway/internal/units, laneway/internal/statedir, laneway/internal/wire, laneway/internal/fleet]
+          allow: [laneway/internal/config, laneway/internal/pki, laneway/internal/units, laneway/internal/statedir, laneway/internal/webproxy, laneway/internal/wire, laneway/internal/fleet]
           deny:
             - {pkg: laneway/, desc: a fleet reaches the tunnels only through package daemon}
     exhaustive:

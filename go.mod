@@ -10,6 +10,7 @@ require (
 	github.com/gaissmai/bart v0.32.2
 	github.com/google/go-cmp v0.7.0
 	github.com/google/nftables v0.4.0
+	github.com/gorilla/websocket v1.5.3
 	github.com/jackc/pgx/v5 v5.13.0
 	github.com/miekg/dns v1.1.73
 	github.com/prometheus/client_golang v1.25.0

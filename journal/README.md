@@ -60,6 +60,7 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 | [Rounds](fleet-rounds.md), [rights](fleet-rights.md) | What confirms a change, when a database can go back |
 | [Majorities](fleet-quorum.md), [the simulation](fleet-simulation.md) | How a fleet outlives a dead site, and which faults it survives together |
 | [A host that starts](starting-gate.md) | It admits nobody until its policy is confirmed |
+| [No TUN device](userspace.md), [no UDP](tcp-carrier.md) | Rented containers run on gVisor's TCP/IP, and fall back to TLS to a relay |
 | [Upgrades](upgrade.md) | A daemon hands its tunnels to the next with no gap |
 | [The verdict](verdict.md) | How `status` says why a transfer is slow |
 

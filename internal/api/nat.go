@@ -19,3 +19,12 @@ type NAT struct {
 	MaxSessions int  `json:"max_sessions"`
 	HasRelay    bool `json:"has_relay"` // relay.relays is not empty
 }
+
+// TCP says which host made the connections of a tunnel that has no UDP. It is empty for any other.
+type TCP string
+
+// The ends. A dialled one's lanes have no Remote.
+const (
+	TCPDialled  TCP = "dialled"
+	TCPAccepted TCP = "accepted"
+)

@@ -156,6 +156,7 @@ type Peer struct {
 	Version     string       `json:"version,omitempty"` // as a Laneway peer states it
 	Lighthouse  bool         `json:"lighthouse"`
 	Relay       netip.Addr   `json:"relay,omitzero"` // the relay's overlay address; absent when direct
+	TCP         TCP          `json:"tcp,omitempty"`
 	Certificate Certificate  `json:"certificate"`
 	Tunnels     int          `json:"tunnels"` // above 1 only while one replaces another
 	LocalIndex  uint32       `json:"local_index"`

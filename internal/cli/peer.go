@@ -50,6 +50,8 @@ func drawPeer(p *page, peer api.Peer, now time.Time) {
 	route := fmt.Sprintf("direct to %s", peer.Base.Remote)
 	if peer.Relay.IsValid() {
 		route = fmt.Sprintf("through the relay %s", peer.Relay)
+	} else if peer.TCP != "" {
+		route = overTCP(peer)
 	}
 	health := plain
 	if peer.Silent {

@@ -131,10 +131,19 @@ func peerTitles() []string {
 	return []string{"PEER", "ADDRESS", "RUNS", "PATH", ">LANES", ">SENDING", ">RECEIVING", ">RTT", ">HEARD", ""}
 }
 
+func overTCP(peer api.Peer) string {
+	if peer.TCP == api.TCPDialled {
+		return "over TCP"
+	}
+	return "over TCP from " + peer.Base.Remote.Addr().String()
+}
+
 func peerRow(peer api.Peer) []span {
 	path := text(plain, peer.Base.Remote.String())
 	if peer.Relay.IsValid() {
 		path = textf(iffy, "relay %s", peer.Relay)
+	} else if peer.TCP != "" {
+		path = text(iffy, overTCP(peer))
 	}
 	note := text(dim, "")
 	switch {

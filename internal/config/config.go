@@ -156,6 +156,9 @@ type Relay struct {
 	Relays    []netip.Addr
 	AmRelay   bool
 	UseRelays bool
+	// TCPListen is where hosts with no UDP may connect, or empty. TCPRemotes is where this host may, by overlay address.
+	TCPListen  string
+	TCPRemotes map[netip.Addr][]HostPort
 }
 
 // Tun configures the overlay device.

@@ -21,7 +21,8 @@ type Fleet struct {
 // SharedRules is the file that "laneway fleet policy" publishes. It gives hosts by name or by overlay address.
 type SharedRules struct {
 	Lighthouses map[string][]HostPort
-	Relays      []string // the lighthouses, if the file does not say
+	Relays      []string              // the lighthouses, if the file does not say
+	TCP         map[string][]HostPort // where hosts with no UDP connect to a lighthouse or relay
 	Cipher      Cipher
 	Firewall    RuleSet            // for every host
 	Groups      map[string]RuleSet // for the hosts of one group
@@ -43,6 +44,7 @@ func ParseSharedRules(name string, data []byte) (*SharedRules, error) {
 	for _, key := range []setting{
 		live("lighthouses", &s.Lighthouses, func(v value) (map[string][]HostPort, error) { return mapOf(v, word, oneOrMore(lighthouseAddress)) }),
 		live("relays", &s.Relays, oneOrMore(word)),
+		live("tcp", &s.TCP, func(v value) (map[string][]HostPort, error) { return mapOf(v, word, oneOrMore(tcpRemote)) }),
 		live("cipher", &s.Cipher, oneOf(CipherAES, CipherChaChaPoly)),
 		live("firewall", &s.Firewall, ruleSet),
 		live("groups", &s.Groups, func(v value) (map[string]RuleSet, error) { return mapOf(v, word, ruleSet) }),

@@ -87,7 +87,7 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 		},
 		Routines: 4, Cipher: CipherChaChaPoly, PreferredRanges: []netip.Prefix{cidr("192.0.2.0/24")},
 		Punchy: Punchy{true, true, 2 * time.Second, 3 * time.Second, true},
-		Relay:  Relay{Relays: []netip.Addr{ip("10.0.0.2")}},
+		Relay:  Relay{Relays: []netip.Addr{ip("10.0.0.2")}, TCPListen: ":443", TCPRemotes: map[netip.Addr][]HostPort{ip("10.0.0.2"): {{"relay.example.org", 443}}}},
 		Tun: Tun{
 			Dev: "lw0", MTU: 1440, TxQueue: 5000, DropMulticast: true,
 			Routes: []Route{{cidr("10.0.0.0/25"), 8800}},

@@ -93,6 +93,8 @@ func settings(c *Config) []setting {
 		live("relay.relays", &c.Relay.Relays, soft(wordsOf(addr))),
 		live("relay.am_relay", &c.Relay.AmRelay, flag),
 		live("relay.use_relays", &c.Relay.UseRelays, flag),
+		live("relay.tcp_listen", &c.Relay.TCPListen, tcpListen),
+		live("relay.tcp_remotes", &c.Relay.TCPRemotes, tcpRemotes),
 
 		fixed("tun.disabled", &c.Tun.Disabled, flag), // before the routes, which it makes moot
 		fixed("tun.dev", &c.Tun.Dev, soft(text)),

@@ -76,7 +76,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	p.firewall.OnRefusal(logRefusals(log.Logger))
 	var queueOf func(*packet.Flow) int
 	sockets := new(nic.Sockets)
-	p.device, p.carrier = pump.NoDevice{}, pump.UDP(edge.ports)
+	p.device, p.carrier = pump.NoDevice{}, edge.carrier
 	if edge.device != nil {
 		p.device = pump.TUN(edge.device, log.Logger, func() { p.plane.CountRefusedWrite() })
 		queueOf = edge.device.QueueOf

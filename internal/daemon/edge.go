@@ -24,6 +24,7 @@ import (
 	"laneway/internal/pki"
 	"laneway/internal/pump"
 	"laneway/internal/statedir"
+	"laneway/internal/tcp"
 	"laneway/internal/tun"
 	"laneway/internal/udp"
 	"laneway/internal/upgrade"
@@ -35,6 +36,7 @@ type edge struct {
 	state    statedir.Dir
 	history  *history
 	ports    *udp.Ports
+	carrier  *tcp.Carrier // which has ports behind it
 	listen   netip.AddrPort
 	router   nic.Router
 	device   *tun.Device     // nil under tun.disabled or userspace.enabled
@@ -92,6 +94,11 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *sl
 	}
 	e.opened, e.listen = append(e.opened, e.ports), netip.AddrPortFrom(host, e.ports.Numbers()[0])
 	e.refused = append(e.refused, e.ports.SetMark(cfg.Listen.SoMark))
+	if e.carrier, err = tcp.New(pump.UDP(e.ports), log); err != nil {
+		return nil, err
+	}
+	e.opened = append(e.opened, e.carrier)
+	e.carrier.SetRemotes(cfg)
 
 	if cfg.Userspace.Enabled {
 		if e.stack, err = netstack.New(id.Networks(), cfg.Tun, queues); err != nil {

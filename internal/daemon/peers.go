@@ -12,6 +12,7 @@ import (
 	"laneway/internal/lanes"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
+	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
 
@@ -24,6 +25,8 @@ func describePeers(all []api.Peer, peers []mesh.PeerStatus, read mono.Time) []ap
 	return all
 }
 
+var tcpEnds = map[underlay.Carrier]api.TCP{underlay.DialledTCP: api.TCPDialled, underlay.AcceptedTCP: api.TCPAccepted}
+
 func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 	traffic := api.Traffic{TxBytes: p.Activity.TxBytes, RxBytes: p.Activity.RxBytes}
 	peer := api.Peer{
@@ -32,6 +35,7 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 		Software:    software(p),
 		Lighthouse:  p.Lighthouse,
 		Relay:       p.Relay,
+		TCP:         tcpEnds[p.Carrier],
 		Certificate: describeCertificate(p.Peer.Cert, p.Peer.Fingerprint),
 		Tunnels:     p.Tunnels,
 		LocalIndex:  uint32(p.LocalIndex),

@@ -90,6 +90,7 @@ func (s *settings) close() {
 	s.exporter.Close()
 	s.parts.dns.Close()
 	s.sockets.Close()
+	s.parts.edge.carrier.StopListening()
 }
 
 // follow serves reloads until ctx ends, or returns a request for an upgrade.
@@ -194,10 +195,15 @@ func (s *settings) putInForce(ctx context.Context, next *inForce) error {
 		if refusal = p.mesh.Reload(next.cfg, next.id, now); refusal == nil {
 			s.current.Store(next)
 			s.publishRoutes()
+			p.edge.carrier.SetRemotes(next.cfg)
 			p.plane.SetCaps(next.cfg.Listen.RateCaps)
 		}
 	}); err != nil {
 		return err
+	}
+	// A fleet's policy restarts no services, and may name this host's port.
+	if err := p.edge.carrier.Listen(s.current.Load().cfg.Relay.TCPListen); err != nil {
+		p.log.Warn("Cannot take the connections of hosts with no UDP", "error", err)
 	}
 	return refusal
 }
@@ -275,7 +281,7 @@ func (s *settings) restartServices(ctx context.Context) []error {
 			})
 		})
 	}
-	errs := []error{s.sockets.Reload(c.cfg.LocalAPI), p.dns.Reload(c.cfg, c.id), s.exporter.Reload(c.cfg.Stats)}
+	errs := []error{s.sockets.Reload(c.cfg.LocalAPI), p.dns.Reload(c.cfg, c.id), s.exporter.Reload(c.cfg.Stats), p.edge.carrier.Listen(c.cfg.Relay.TCPListen)}
 	if s.proxy != nil {
 		errs = append(errs, s.proxy.Reload(c.cfg.Userspace))
 	}

@@ -157,6 +157,7 @@ func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 	defer releaseCollector()
 	stopped.plane.Flush(mono.Now())
 	stopped.device.Drain()
+	d.edge.carrier.Disconnect()
 	changed := make(chan []handover.Conn)
 	go func() { changed <- stopped.firewall.SaveChanges(mono.Now()) }()
 	state := stopped.mesh.Save(mono.Now())

@@ -38,7 +38,7 @@ func rank(f api.Finding) int {
 }
 
 func health(s *api.Status) []api.Finding {
-	return slices.Concat([]api.Finding{certificate(s.Host), configuration(s.Host), lighthouses(s), tables(s)}, trust(s.Host), fleet(s.Host), links(s.Host), peers(s))
+	return slices.Concat([]api.Finding{certificate(s.Host), configuration(s.Host), lighthouses(s), tables(s)}, trust(s.Host), fleet(s.Host), links(s.Host), overTCP(s), peers(s))
 }
 
 func tables(s *api.Status) api.Finding {

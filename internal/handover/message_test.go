@@ -30,7 +30,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Call{}, "CallBack", "Control", "Data"),
 	cmpopts.IgnoreFields(Relay{}, "Inner"),
 	cmpopts.IgnoreFields(Agreement{}, "FrameMTU"),
-	cmpopts.IgnoreFields(Path{}, "Whole", "Channel"),
+	cmpopts.IgnoreFields(Path{}, "Whole", "Channel", "Carrier"),
 }
 
 var write = flag.Bool("handover.write", false, "write "+released+", which is wrong once that format has been released")

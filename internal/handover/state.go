@@ -582,4 +582,5 @@ type Path struct {
 	Whole   bool
 	Relay   uint32
 	Channel uint8
+	Carrier uint8
 }

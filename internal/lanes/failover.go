@@ -199,7 +199,7 @@ func (f *failover) Draw(n int, need path.Need, now mono.Time) (paths []*path.Pat
 
 // Allows implements path.Source. Only the base takes the primary path, or its one way to a better backup.
 func (f *failover) Allows(lane int, p *path.Path, now mono.Time) bool {
-	if p.Route.Relay != nil && int(p.Route.Channel) != lane || f.needlesslyNarrow(p) {
+	if p.Route.Fixed() && int(p.Route.Channel) != lane || f.needlesslyNarrow(p) {
 		return false
 	}
 	return f.pairs.affordable(p, now) && (lane == 0 || p.Route != f.paths.Primary && (p.Route.Port != 0 || !f.pairs.betterBackup(p.Route)))

@@ -95,6 +95,8 @@ func (en *env) describe(p *path.Path) string {
 		return "none"
 	case p.Route.Relay != nil:
 		return "relay"
+	case p.Route.OverTCP():
+		return "TCP"
 	case p.Route.Link != 0:
 		return fmt.Sprintf("%s->%s", netip.AddrPortFrom(p.Route.Local, en.host.Ports[p.Route.Port]), p.Route.Addr)
 	}
@@ -114,8 +116,8 @@ func (en *env) followPrimary(now mono.Time) {
 	en.paths.SetPrimary(primary)
 	for _, l := range slices.Backward(en.lanes) { // the base last, as another lane may be on the new primary path
 		switch {
-		case l.path == nil || l.path.Route == primary && l.number == 0 || primary.Relay != nil && l.number != 0: // the last is for takeChannels
-		case l.path.Route != old && l.path.Route != primary && primary.Relay == nil && (candidates.SamePair(l.path.Route, primary) || !candidates.SamePair(l.path.Route, old)):
+		case l.path == nil || l.path.Route == primary && l.number == 0 || primary.Fixed() && l.number != 0: // the last is for takeChannels
+		case l.path.Route != old && l.path.Route != primary && !primary.Fixed() && (candidates.SamePair(l.path.Route, primary) || !candidates.SamePair(l.path.Route, old)):
 		case l.number == 0:
 			en.migrate(l, en.paths.Get(primary, &l.path.RTT), reasonRoamed, l.path.RTT.PTO(), now)
 		default:

@@ -21,9 +21,9 @@ func (k *driver) singleChannel() bool {
 	return k.relayed() && (!k.tunnel.LaneFrames() || !plane.HopOf(k.paths.Primary).LaneFrames())
 }
 
-// takeChannels puts each lane of a relayed tunnel on its channel.
+// takeChannels puts each lane of a tunnel that is relayed, or on TCP, on its channel.
 func (k *driver) takeChannels(now mono.Time) {
-	if !k.relayed() {
+	if !k.fixed() {
 		return
 	}
 	route := k.paths.Primary

@@ -196,7 +196,7 @@ func (k *driver) laneStatus(l *lane, now mono.Time) LaneStatus {
 	}
 	s.TxRate, s.RxRate = l.rates(traffic, max(now.Sub(l.sampled), 1))
 	if p := l.path; p != nil {
-		s.Local, s.LocalPort, s.Remote, s.RTT = p.Route.Local, k.host.Ports[p.Route.Port], p.Route.Addr, p.RTT.Latest
+		s.Local, s.LocalPort, s.Remote, s.RTT = p.Route.Local, k.host.Ports[p.Route.Port], p.Route.Remote(), p.RTT.Latest
 		if s.Full && p.Delay.Standing() {
 			s.Queue = p.Delay.Queue()
 		}

@@ -119,7 +119,7 @@ func (m *Mesh) promoted(t, old *hostmap.Tunnel, now mono.Time) {
 	m.roaming.adopt(t, now)
 	t.Controller().Start(t, now)
 	m.liveness.adopt(t, now)
-	out := m.discovery.TunnelUp(now, t.Cert, t.Own.Cert.Version(), t.Path().Addr)
+	out := m.discovery.TunnelUp(now, t.Cert, t.Own.Cert.Version(), udpAddr(t))
 	m.discovery.SetLaneway(t.Cert, t.Laneway())
 	m.dialer.Satisfy(t, now)
 	m.discoverer.apply(out, now)

@@ -68,7 +68,7 @@ func (m *Mesh) status(t *hostmap.Tunnel, now mono.Time) PeerStatus {
 		Peer: t.Cert, Laneway: t.Laneway(), Lighthouse: m.discovery.IsLighthouse(t.Peer.Addr),
 		Initiator: t.Initiator(), Confirmed: t.Confirmed(), Since: t.Created, Tunnels: len(t.Peer.Tunnels()),
 		LocalIndex: t.LocalIndex(), RemoteIndex: t.RemoteIndex(),
-		Local: path.Local, LocalPort: m.self.Ports[path.Port], Remote: path.Addr, RTT: t.RoundTrip(), Forbidden: m.whyNot(t),
+		Local: path.Local, LocalPort: m.self.Ports[path.Port], Remote: path.Remote(), Carrier: path.Carrier, RTT: t.RoundTrip(), Forbidden: m.whyNot(t),
 		Suspect: suspect(t), Duplicate: holdersOf(t.Peer).duplicate(now),
 		Activity: t.Activity(), Moves: roamingOf(t).moves.Moves(), FullCap: t.FullCap(now), Loss: m.nebulaPaths.Loss(t, now),
 	}

@@ -12,6 +12,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
+	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
 
@@ -39,6 +40,8 @@ type PeerStatus struct {
 	// Remote is invalid, and Relay is the relay's overlay address, when relayed.
 	Remote netip.AddrPort
 	Relay  netip.Addr
+	// Carrier is that of a tunnel which is not relayed.
+	Carrier underlay.Carrier
 	// RTT is that of the handshake or the last test request, or 0 if unknown.
 	RTT time.Duration
 	// Forbidden says why this host sends nothing to Remote, if it does not.

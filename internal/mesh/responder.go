@@ -117,7 +117,7 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 			return
 		}
 		source = entry.Tunnel().Peer.Addr
-	} else if !r.Self.Config.Lighthouse.RemoteAllow.AllowUnknown(source) {
+	} else if from.HasRemote() && !r.Self.Config.Lighthouse.RemoteAllow.AllowUnknown(source) {
 		r.Out.Refuse(from, hostmap.ErrBarred, now)
 		return
 	}
@@ -212,7 +212,7 @@ func (r *responder) permits(addrs []netip.Addr, from plane.Path) error {
 		if entry := r.relays.EntryOf(from); entry == nil || !slices.Contains(addrs, entry.Target()) {
 			return hostmap.ErrWrongRelay
 		}
-	} else if !r.Self.Config.Lighthouse.RemoteAllow.AllowAll(addrs, from.Addr.Addr()) {
+	} else if from.HasRemote() && !r.Self.Config.Lighthouse.RemoteAllow.AllowAll(addrs, from.Addr.Addr()) {
 		return hostmap.ErrBarred
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/timer"
+	"laneway/internal/underlay"
 	"laneway/internal/uplink"
 	"laneway/internal/wire"
 )
@@ -103,13 +104,23 @@ func (r *roaming) moved(t *hostmap.Tunnel, from plane.Path, why string, now mono
 	r.Out.Log.Info("Tunnel moved", "peer", t.Cert.Name, "addr", t.Peer.Addr, "from", m.From, "to", m.To, "reason", why)
 	if t.Primary() {
 		r.arm(t, now)
-		r.discovery.Roamed(t.Cert, t.Path().Addr)
+		r.discovery.Roamed(t.Cert, udpAddr(t))
 	}
+}
+
+// udpAddr returns where other hosts might reach t's peer, which is nowhere for a fixed path.
+func udpAddr(t *hostmap.Tunnel) netip.AddrPort {
+	if t.Fixed() {
+		return netip.AddrPort{}
+	}
+	return t.Path().Addr
 }
 
 func (r *roaming) name(path plane.Path) string {
 	if path.Relay != nil {
 		return "relay"
+	} else if path.OverTCP() {
+		return hostmap.Describe(path)
 	} else if path.Link != 0 {
 		return fmt.Sprintf("%s to %s", netip.AddrPortFrom(path.Local, r.Self.Ports[path.Port]), path.Addr)
 	}
@@ -124,7 +135,11 @@ func (r *roaming) roam(t *hostmap.Tunnel, from plane.Path, now mono.Time) {
 // follow is roam, for a path that may just have answered a test.
 func (r *roaming) follow(t *hostmap.Tunnel, from plane.Path, answered bool, now mono.Time) {
 	c, old := roamingOf(t), t.Path()
-	if old.Relay == nil && old.Addr == from.Addr && old.Local == from.Local || from.Addr == c.left && now.Sub(c.leftAt) < compat.RoamBack ||
+	if from.OverTCP() {
+		r.followConnection(t, from, now)
+		return
+	}
+	if !old.Fixed() && old.Addr == from.Addr && old.Local == from.Local || from.Addr == c.left && now.Sub(c.leftAt) < compat.RoamBack ||
 		r.nebulaPaths.Expects(t, from, now) || r.nebulaPaths.HasAlias(t.Peer.Primary(), from.Addr) || !r.allows(t, from) {
 		return
 	}
@@ -139,7 +154,7 @@ func (r *roaming) follow(t *hostmap.Tunnel, from plane.Path, answered bool, now 
 		return
 	}
 	why := "a direct path works"
-	if old.Relay == nil {
+	if !old.Fixed() {
 		why = "the peer roamed"
 		if !t.Quirks().SinglePath { // its lanes come to any of our ports
 			from.Port = old.Port
@@ -148,12 +163,28 @@ func (r *roaming) follow(t *hostmap.Tunnel, from plane.Path, answered bool, now 
 	r.Out.Count.Roams++
 	r.leaving(t, now)
 	mode := hostmap.Forced
-	if old.Relay != nil || r.onStandby(t) || r.discovery.Preferred(from.Addr.Addr()) && !r.discovery.Preferred(old.Addr.Addr()) { // which probeBetter has found
+	if old.Fixed() || r.onStandby(t) || r.discovery.Preferred(from.Addr.Addr()) && !r.discovery.Preferred(old.Addr.Addr()) { // which probeBetter has found
 		mode = hostmap.AfterDrain
 	}
 	t.Move(from, mode, now)
 	r.moved(t, old, why, now)
 	r.lanes.Wake(t.Tunnel, now)
+}
+
+// followConnection takes a peer that has connected anew, as after this host's upgrade.
+func (r *roaming) followConnection(t *hostmap.Tunnel, from plane.Path, now mono.Time) {
+	old := t.Path()
+	from.Channel = 0
+	if old.Carrier != underlay.AcceptedTCP || from.Carrier != old.Carrier || from == old || !r.Self.Allows(t.Cert.Addrs, from.Addr.Addr()) {
+		return
+	}
+	for _, other := range t.Peer.Tunnels() { // the peer may not yet send on our primary
+		if other.Path() == old && other.Stage() == hostmap.Live {
+			other.Move(from, hostmap.Forced, now)
+			r.moved(other, old, "the peer connected again", now)
+			r.lanes.Wake(other.Tunnel, now)
+		}
+	}
 }
 
 // replied takes a test reply. If it answers the test of a path that follow would not take unproven, the tunnel moves there.
@@ -180,9 +211,11 @@ func (r *roaming) allows(t *hostmap.Tunnel, from plane.Path) bool {
 func (r *roaming) answerTest(t *hostmap.Tunnel, e plane.Event, now mono.Time) {
 	switch {
 	case e.From.Relay != nil:
-	case t.Quirks().SinglePath && (!t.Relayed() || r.Self.AsNebula): // the plane spaces out its roam events
+	case e.From.OverTCP():
+		r.followConnection(t, e.From, now)
+	case t.Quirks().SinglePath && (!t.Fixed() || r.Self.AsNebula): // the plane spaces out its roam events
 		r.roam(t, e.From, now)
-	case t.Relayed() && r.allows(t, e.From):
+	case t.Fixed() && r.allows(t, e.From):
 		t.SendOn(r.Self.Links.Answer(e.From), wire.TypeTest, wire.SubtypeTestReply, e.Body, now)
 		return
 	}
@@ -190,7 +223,7 @@ func (r *roaming) answerTest(t *hostmap.Tunnel, e plane.Event, now mono.Time) {
 }
 
 func (r *roaming) couldBeBetter(t *hostmap.Tunnel) bool {
-	return t.Relayed() || len(r.Self.Config.PreferredRanges) > 0 && !r.Self.Config.Lighthouse.AmLighthouse &&
+	return t.Fixed() || len(r.Self.Config.PreferredRanges) > 0 && !r.Self.Config.Lighthouse.AmLighthouse &&
 		!r.discovery.Preferred(t.Path().Addr.Addr()) || r.onStandby(t)
 }
 
@@ -201,10 +234,15 @@ func (r *roaming) probeBetter(t *hostmap.Tunnel, now mono.Time) {
 	if !r.couldBeBetter(t) {
 		return
 	}
-	if c.probeGap < lastProbeGap || t.Flowing(lastProbeGap, now) {
+	// The dialler of a connection keeps it open, and never stops looking for UDP.
+	dialled := t.Path().Carrier == underlay.DialledTCP
+	if dialled && now.Sub(t.Activity().Heard) >= lastProbeGap {
+		r.Out.Test(t, now)
+	}
+	if c.probeGap < lastProbeGap || t.Flowing(lastProbeGap, now) || dialled {
 		var routes []plane.Path
 		for _, remote := range r.discovery.Candidates(t.Peer.Addr) {
-			if t.Relayed() || r.discovery.Preferred(remote.Addr()) || r.leavesStandby(t, remote) {
+			if t.Fixed() || r.discovery.Preferred(remote.Addr()) || r.leavesStandby(t, remote) {
 				routes = append(routes, r.Self.Routes(remote, 1)...)
 			}
 		}

@@ -251,15 +251,18 @@ func (t *Tunnel) countReceived(in *traffic, came Traffic, now mono.Time) {
 
 // noteSource reports a peer that seems to have moved.
 func (t *Tunnel) noteSource(d *datagram, now mono.Time) {
-	if d.from.Relay != nil || t.Laneway() && d.Reserved&wire.FlagAway != 0 {
+	if d.from.Relay != nil || t.Laneway() && d.Reserved&wire.FlagAway != 0 && !d.from.OverTCP() {
 		return
 	}
 	current := t.path.Load()
 	// A request shows only that the peer's direction works. Our reply lets it move first.
-	if current.Relay != nil && d.Type == wire.TypeTest && d.Subtype == wire.SubtypeTestRequest {
+	if current.Fixed() && !d.from.OverTCP() && d.Type == wire.TypeTest && d.Subtype == wire.SubtypeTestRequest {
 		return
 	}
-	if (current.Relay != nil || current.Addr != d.from.Addr) && now.Sub(t.reported.roamed.Get()) >= roamGap {
+	if d.from.OverTCP() && !current.OverTCP() { // only a handshake leaves UDP, so this is a straggler
+		return
+	}
+	if (current.Relay != nil || current.Addr != d.from.Addr || current.Carrier != d.from.Carrier) && now.Sub(t.reported.roamed.Get()) >= roamGap {
 		t.reported.roamed.Touch(now)
 		t.plane.notify(Event{Kind: EventRoamed, Tunnel: t, From: d.from})
 	}

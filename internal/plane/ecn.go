@@ -23,7 +23,7 @@ func (l *Lane) ResumeECN() { l.txECN.stopped.Store(false) }
 // outerECN returns the ECN field for the datagrams of a packet on a lane: a copy of the packet's, as in
 // RFC 6040's normal mode. Nebula would discard a mark, so its datagrams and relay frames have none.
 func (s *sender) outerECN(inner uint8) uint8 {
-	if s.path.Relay != nil || s.lane.tunnel.plane.cfg.NoECN || s.lane.txECN.stopped.Load() {
+	if s.path.Fixed() || s.lane.tunnel.plane.cfg.NoECN || s.lane.txECN.stopped.Load() {
 		return packet.NotECT
 	}
 	return inner
@@ -53,7 +53,7 @@ func (d *datagram) decapsulate(header []byte, now mono.Time) {
 }
 
 func (d *datagram) decapsulateECN(inner uint8, now mono.Time) {
-	if d.Type != wire.TypeLaneData || d.from.Relay != nil {
+	if d.Type != wire.TypeLaneData || d.from.Fixed() {
 		d.ecn = 0
 		return
 	}

@@ -76,7 +76,7 @@ func (in *Inbound) outbound() *Outbound {
 // untouched until Commit. The stamp is as in Event.
 func (in *Inbound) Open(gso GSOBatch, from Path, stamp, now mono.Time) {
 	p := in.plane
-	if from.Relay == nil && slices.ContainsFunc(p.cfg.Networks, func(n netip.Prefix) bool { return n.Contains(from.Addr.Addr()) }) {
+	if from.HasRemote() && slices.ContainsFunc(p.cfg.Networks, func(n netip.Prefix) bool { return n.Contains(from.Addr.Addr()) }) {
 		p.drop(DropOverlaySource, 1)
 		return
 	}

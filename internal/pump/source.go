@@ -189,7 +189,7 @@ func (w *worker) receive(s *source, quota int) int {
 	b.in.Drowsy = w.out.Drowsy
 	for i := range messages {
 		m := &messages[i]
-		b.in.Open(plane.GSOBatch{Data: m.Data, Segment: m.Segment, TOS: m.TOS}, plane.Path{Port: s.slot, Local: m.To, Link: m.Link, Addr: m.From}, m.Stamp, now)
+		b.in.Open(plane.GSOBatch{Data: m.Data, Segment: m.Segment, TOS: m.TOS}, plane.Path{Port: s.slot, Local: m.To, Link: m.Link, Addr: m.From, Carrier: m.Carrier, Channel: m.Channel}, m.Stamp, now)
 	}
 	if !shared && !bulk {
 		s.note(b.in.OnlyAcks())

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/mono"
+	"laneway/internal/underlay"
 )
 
 const (
@@ -33,6 +34,9 @@ type Message struct {
 	Link int
 	// TOS is the IP header's byte of DSCP and ECN. GRO joins only datagrams that agree in it.
 	TOS uint8
+	// Carrier and Channel are those of an underlay.Path. They are zero for what a socket has read.
+	Carrier underlay.Carrier
+	Channel uint8
 	// Stamp is when the kernel received the first datagram, or else when it was read.
 	Stamp mono.Time
 }
@@ -86,6 +90,16 @@ func (r *Reader) rearm(i int) {
 
 // Keep has later reads leave the first n messages as they are, and return them ahead of the new ones.
 func (r *Reader) Keep(n int) { r.kept = n }
+
+// Fill is Read for another source. It calls next n times, as far as it has slots, with the room for a message's Data.
+func (r *Reader) Fill(n int, next func(room []byte) Message) []Message {
+	messages := r.messages[:min(r.kept+n, len(r.messages))]
+	for i := r.kept; i < len(messages); i++ {
+		start := i * slotStride
+		messages[i] = next(r.data[start : start+SlotSize : start+SlotSize])
+	}
+	return messages
+}
 
 // Read takes up to limit waiting messages in one system call. It never blocks:
 // the result is empty when nothing waits.

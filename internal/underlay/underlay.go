@@ -10,8 +10,34 @@ import (
 // Carrier is what takes a direct path's datagrams to the peer. It picks the pump.Carrier that sends them.
 type Carrier uint8
 
-// UDP sends each as it is. It alone has ports and links to choose from, and NATs to punch.
-const UDP Carrier = 0
+// The carriers. On TCP, a path has only Addr and Channel.
+const (
+	// UDP sends each as it is. It alone has ports and links to choose from, and NATs to punch.
+	UDP Carrier = iota
+	// DialledTCP is this host's connections to a peer. Addr has the peer's overlay address, since a proxy may hide any other.
+	DialledTCP
+	// AcceptedTCP is a peer's connections to this host. Addr is about where the first came from.
+	AcceptedTCP
+)
+
+// DialTCP returns the path on which datagrams make connections to a host of relay.tcp_remotes.
+func DialTCP(host netip.Addr) Path {
+	return Path{Carrier: DialledTCP, Addr: netip.AddrPortFrom(host, 0)}
+}
+
+// HasRemote reports whether Addr is an underlay address.
+func (p Path) HasRemote() bool { return p.Relay == nil && p.Carrier != DialledTCP }
+
+// Remote returns Addr if it is an underlay address, and otherwise zero.
+func (p Path) Remote() netip.AddrPort {
+	if !p.HasRemote() {
+		return netip.AddrPort{}
+	}
+	return p.Addr
+}
+
+// OverTCP reports whether either host has made connections for the path.
+func (p Path) OverTCP() bool { return p.Carrier != UDP }
 
 // Path is a way to reach a peer.
 type Path struct {
@@ -25,14 +51,14 @@ type Path struct {
 	Whole bool
 	// Carrier, unless it is UDP, gives the fields before it a meaning of its own.
 	Carrier Carrier
-	// Channel is which of Relay's the datagrams take. A Laneway relay's hops may give each a path of its own.
+	// Channel is which of Relay's the datagrams take, or which connection. A Laneway relay's hops may give each a path of its own.
 	Channel uint8
 	// Relay, if set, carries the datagrams, and the fields before Channel mean nothing.
 	Relay *Relay
 }
 
 // Fixed reports whether the path is all that there is of its kind: it has no ports or links to choose, and nothing to punch.
-func (p Path) Fixed() bool { return p.Relay != nil || p.Carrier != UDP }
+func (p Path) Fixed() bool { return p.Relay != nil || p.OverTCP() }
 
 // ByHop returns the path held to one of its route's next hops, which its ports pick. With no hops it is unchanged.
 func (p Path) ByHop(hops []int) Path {

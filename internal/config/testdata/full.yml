@@ -49,7 +49,7 @@ routines: 4
 cipher: chachapoly
 preferred_ranges: [192.0.2.0/24]
 punchy: {punch: true, respond: true, delay: 2s, respond_delay: 3s, target_all_remotes: true}
-relay: {relays: [10.0.0.2], am_relay: false, use_relays: false}
+relay: {relays: [10.0.0.2], am_relay: false, use_relays: false, tcp_listen: 443, tcp_remotes: {10.0.0.2: "relay.example.org:443"}}
 tun:
   disabled: false
   dev: lw0

@@ -144,6 +144,16 @@ func resolve(tx *store.Tx, s *config.SharedRules) (*policy.Rules, error) {
 		}
 		rules.Relays = append(rules.Relays, h.Current.Addrs[0])
 	}
+	for _, name := range slices.Sorted(maps.Keys(s.TCP)) {
+		l, err := resolveLighthouse(tx, trust, name, s.TCP[name])
+		if err == nil && !rules.IsLighthouse(l.Addr) && !slices.Contains(rules.Relays, l.Addr) {
+			err = fmt.Errorf("%q is neither a lighthouse nor a relay", name)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("tcp: %w", err)
+		}
+		rules.TCP = append(rules.TCP, l)
+	}
 	addFirewall(rules, "", s.Firewall)
 	for _, group := range slices.Sorted(maps.Keys(s.Groups)) {
 		if group == "" || group == "any" {

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -72,8 +73,9 @@ func configRules(rules []Rule) (converted []config.Rule) {
 func (r *Rules) addRoles(cfg *config.Config, own []netip.Addr) {
 	isOwn := func(a netip.Addr) bool { return slices.Contains(own, a) }
 	if slices.ContainsFunc(r.Relays, isOwn) {
-		cfg.Relay = config.Relay{AmRelay: true}
+		cfg.Relay.AmRelay, cfg.Relay.UseRelays, cfg.Relay.Relays = true, false, nil
 	}
+	r.addTCP(&cfg.Relay, own)
 	lighthouses, relays := union(cfg.Lighthouse.Hosts, r.addStaticHosts(cfg, own)), cfg.Relay.Relays
 	if cfg.Relay.UseRelays {
 		relays = union(relays, r.Relays)
@@ -83,6 +85,20 @@ func (r *Rules) addRoles(cfg *config.Config, own []netip.Addr) {
 		cfg.UntilRestart = config.UntilRestart{Lighthouses: lighthouses, Relays: relays}
 	} else { // one that is a lighthouse all the same may have clients of its own, but the fleet's hosts do not report to it
 		cfg.Lighthouse.Hosts, cfg.Relay.Relays, cfg.Lighthouse.AlsoClient = lighthouses, relays, true
+	}
+}
+
+// addTCP has a host listen where the rules say that it does, unless it has its own port, and tells it where the others do.
+func (r *Rules) addTCP(relay *config.Relay, own []netip.Addr) {
+	remotes := map[netip.Addr][]config.HostPort{}
+	maps.Copy(remotes, relay.TCPRemotes)
+	for _, l := range r.TCP {
+		if !slices.Contains(own, l.Addr) {
+			remotes[l.Addr] = union(remotes[l.Addr], l.Remotes)
+			relay.TCPRemotes = remotes
+		} else if relay.TCPListen == "" {
+			relay.TCPListen = config.HostPort{Port: l.Remotes[0].Port}.String()
+		}
 	}
 }
 

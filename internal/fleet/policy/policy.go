@@ -62,7 +62,9 @@ type Rules struct {
 	Cipher      config.Cipher `json:"cipher"` // for the configuration of a host that joins
 	Lighthouses []Lighthouse  `json:"lighthouses"`
 	Relays      []netip.Addr  `json:"relays"`
-	Firewall    []GroupRules  `json:"firewall"`
+	// TCP says where hosts with no UDP connect to some of those.
+	TCP      []Lighthouse `json:"tcp,omitempty"`
+	Firewall []GroupRules `json:"firewall"`
 }
 
 // IsLighthouse reports whether the rules make a lighthouse of the host at an overlay address.

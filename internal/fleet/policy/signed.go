@@ -147,7 +147,7 @@ func (s *Signed) parse(body []byte) (err error) {
 	switch {
 	case !slices.IsSorted(s.Blocklist):
 		return errors.New("the blocklist is out of order")
-	case slices.ContainsFunc(s.Rules.Lighthouses, func(l Lighthouse) bool { return !l.Addr.IsValid() || len(l.Remotes) == 0 }):
+	case slices.ContainsFunc(slices.Concat(s.Rules.Lighthouses, s.Rules.TCP), func(l Lighthouse) bool { return !l.Addr.IsValid() || len(l.Remotes) == 0 }):
 		return errors.New("a lighthouse has no address")
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/policy"
+	"laneway/internal/webproxy"
 )
 
 const (
@@ -125,15 +126,17 @@ func (d *Dialer) connect(ctx context.Context, address config.HostPort) (net.Conn
 }
 
 // connectTCP keeps the lookup out of connectTime, as one nameserver that is down costs more than that.
-func (d *Dialer) connectTCP(ctx context.Context, address config.HostPort) (conn net.Conn, err error) {
+func (d *Dialer) connectTCP(ctx context.Context, address config.HostPort) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: connectTime, Control: d.setOptions, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: silenceTime / 2, Interval: time.Second}}
-	found, err := d.resolver.LookupHost(ctx, address.Host)
-	for _, address.Host = range found {
-		if conn, err = d.Network.or(&dialer)(ctx, "tcp", address.String()); err == nil {
-			break
+	return webproxy.Dial(ctx, &dialer, address.String(), func() (conn net.Conn, err error) {
+		found, err := d.resolver.LookupHost(ctx, address.Host)
+		for _, address.Host = range found {
+			if conn, err = d.Network.or(&dialer)(ctx, "tcp", address.String()); err == nil {
+				break
+			}
 		}
-	}
-	return conn, err
+		return conn, err
+	})
 }
 
 func (d *Dialer) verify(s tls.ConnectionState) error {

@@ -4,6 +4,7 @@
 //	dialer.go      its life, and where message 1 goes
 //	ports.go       the copies that leave from other source ports
 //	relays.go      the copies that go through relays
+//	tcp.go         the copies that go by TCP
 //	rendezvous.go  what it says to the peer through a lighthouse
 //	reply.go       message 2
 //	linger.go      a dial that is needed no longer
@@ -279,7 +280,7 @@ func (d *Dialer) ask(dl *Dial, now mono.Time) {
 
 // located reports whether there is anywhere to send a message 1 for addr.
 func (d *Dialer) located(addr netip.Addr) bool {
-	return d.Table.Primary(addr) != nil || len(d.remotes(addr))+len(d.RelaysTo(addr)) > 0
+	return d.Table.Primary(addr) != nil || len(d.remotes(addr))+len(d.RelaysTo(addr))+len(d.Self.Config.Relay.TCPRemotes[addr]) > 0
 }
 
 // spread sends message 1 to the addresses that this attempt has not yet tried, and by relay.
@@ -311,6 +312,7 @@ func (d *Dialer) spread(dl *Dial, now mono.Time) {
 			}
 		}
 	}
+	d.sendByTCP(dl, current, now)
 	if !d.Self.Config.Relay.UseRelays || direct && dl.purpose == ForRenewal {
 		return
 	}
@@ -385,7 +387,7 @@ func (d *Dialer) Later(h wire.Header, from plane.Path, now mono.Time) *hostmap.T
 	if dl == nil {
 		return nil
 	}
-	dl.retry.crowded, dl.retry.queued = true, dl.retry.queued || from.Port == 0
+	dl.retry.crowded, dl.retry.queued = true, dl.retry.queued || from.Port == 0 && !from.OverTCP()
 	if h.Counter != 0 && dl.state == Sent {
 		named := now.Add(time.Duration(min(h.Counter, uint64(admit.MaxLater.Microseconds()))) * time.Microsecond)
 		d.waitAs(dl, Booked, named, func(now mono.Time) {

@@ -38,7 +38,7 @@ func (w *lastWays) relayed(peer netip.Addr) bool {
 // RememberWay takes a primary that is to end because its peer is silent, and reports whether it is all that shows the way there.
 func (d *Dialer) RememberWay(t *hostmap.Tunnel) bool {
 	way, findable := t.Path(), d.discovery.CanFind(t.Cert)
-	if t.Relayed() {
+	if t.Fixed() {
 		way, findable = plane.Path{}, len(d.discovery.Relays(t.Peer.Addr)) > 0
 	}
 	if !findable {

@@ -18,7 +18,7 @@ func searchOf(t *hostmap.Tunnel) *search { return hostmap.StateOf[search](t) }
 
 // Relocate looks for a peer that has stopped answering, and dials it once it may be somewhere else.
 func (d *Dialer) Relocate(t *hostmap.Tunnel, now mono.Time) {
-	if len(d.elsewhere(t))+len(d.RelaysTo(t.Peer.Addr)) > 0 {
+	if len(d.elsewhere(t))+len(d.RelaysTo(t.Peer.Addr))+len(d.Self.Config.Relay.TCPRemotes[t.Peer.Addr]) > 0 {
 		d.start(t.Peer.Addr, ForSilence, t.Own.Cert.Version(), now)
 	} else if s := searchOf(t); s.queries == 0 || now.Sub(s.queried) >= relocateGap {
 		s.queries, s.queried = s.queries+1, now

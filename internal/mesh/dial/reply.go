@@ -36,7 +36,7 @@ func (d *Dialer) HandleReply(e plane.Event, now mono.Time) {
 	dl := d.byIndex[e.Header.Index]
 	switch {
 	case dl == nil:
-	case e.From.Relay == nil && !d.Self.Config.Lighthouse.RemoteAllow.Allow(dl.addr, e.From.Addr.Addr()):
+	case e.From.HasRemote() && !d.Self.Config.Lighthouse.RemoteAllow.Allow(dl.addr, e.From.Addr.Addr()):
 		d.Out.Refuse(e.From, hostmap.ErrBarred, now)
 	case slices.ContainsFunc(dl.replies, func(r reply) bool { return bytes.Equal(r.body, e.Body) }):
 	case len(dl.replies) >= maxReplies:

@@ -10,6 +10,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
+	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
 
@@ -85,6 +86,11 @@ func (m *Messenger) TestOn(t *Tunnel, to plane.Path, now mono.Time) {
 func Describe(p plane.Path) string {
 	if p.Relay != nil {
 		return "a relay"
+	}
+	if p.Carrier == underlay.DialledTCP {
+		return "TCP"
+	} else if p.OverTCP() {
+		return "TCP " + p.Addr.String()
 	}
 	return p.Addr.String()
 }

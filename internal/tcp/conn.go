@@ -1,0 +1,213 @@
+package tcp
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/gorilla/websocket"
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/mono"
+	"laneway/internal/udp"
+	"laneway/internal/wire"
+)
+
+const (
+	// A host that has read a run writes within answerTime, if only an empty message. A connection that brings nothing
+	// for stallTime after a write, and for as long as it took to make, has stalled.
+	// The kernel could not tell that of the way beyond a proxy.
+	answerTime, stallTime = 100 * time.Millisecond, 800 * time.Millisecond
+	writeTime             = 10 * time.Second
+	// idleTime ends a pipe that its dialler has no use for. A tunnel is tested more often. Its peer waits twice as long.
+	idleTime = 30 * time.Second
+	// unsent is the most that waits in the kernel, where it can be neither seen nor dropped.
+	unsent = 128 << 10
+	// Until its session is proved, a connection may bring runs of up to strangerLength bytes. Others are dropped.
+	strangerLength = 4 << 10
+)
+
+var (
+	errReplaced = errors.New("the peer has connected again")
+	errSuspect  = errors.New("another connection has stalled")
+	errStopped  = errors.New("this host has stopped")
+	errIdle     = errors.New("it is idle")
+)
+
+// conn is one WebSocket.
+type conn struct {
+	*pipe
+	ws  *websocket.Conn
+	ctx context.Context
+	end context.CancelCauseFunc
+	// patience is stallTime, and how long it took to make from begun, which is a few round trips.
+	begun    time.Time
+	patience time.Duration
+	// blocked runs checkBlocked while writing is set.
+	blocked *time.Timer
+	writing atomic.Bool
+	// owed says that a run has been read since the last write.
+	owed  atomic.Bool
+	heard mono.Instant
+
+	stallMu  sync.Mutex
+	awaiting bool // a read deadline is set
+}
+
+// carry runs ws as the pipe's connection until it ends, and returns why.
+func (p *pipe) carry(ws *websocket.Conn, begun time.Time) error {
+	c := &conn{pipe: p, ws: ws, begun: begun, patience: stallTime + time.Since(begun)}
+	c.blocked = time.AfterFunc(math.MaxInt64, c.checkBlocked)
+	defer c.blocked.Stop()
+	c.ctx, c.end = context.WithCancelCause(p.session.carrier.ctx)
+	c.heard.Set(mono.Now())
+	p.attach(c)
+	var both sync.WaitGroup
+	both.Go(func() { c.end(c.read()) })
+	both.Go(func() { c.end(c.write()) })
+	<-c.ctx.Done()
+	_ = ws.NetConn().(*tls.Conn).NetConn().Close() // TLS would wait to say so
+	both.Wait()
+	p.detach(c)
+	err := context.Cause(c.ctx)
+	// What stalls one, as a NAT that forgets, mostly stalls all. Traffic would find each out in turn.
+	if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() {
+		p.session.endUnheard(mono.Now().Add(-stallTime), errSuspect)
+	}
+	return err
+}
+
+func (c *conn) write() error {
+	answer, idle := time.NewTimer(answerTime), time.NewTicker(idleTime/4)
+	defer idle.Stop()
+	for answerSet := true; ; {
+		var err error
+		if queued := c.take(); queued != nil {
+			c.await(true)
+			err = c.send(*queued)
+			release(queued)
+		}
+		if err != nil {
+			return err
+		}
+		if c.owed.Load() && !answerSet {
+			answerSet = true
+			answer.Reset(answerTime)
+		}
+		select {
+		case <-c.wake:
+		case <-answer.C:
+			if answerSet = false; c.owed.Load() {
+				err = c.send(nil)
+			}
+		case <-idle.C:
+			if c.isIdle(mono.Now()) {
+				err = errIdle
+			}
+		case <-c.ctx.Done():
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (p *pipe) isIdle(now mono.Time) bool {
+	if p.session.dialled() {
+		return now.Sub(p.used.Get()) > idleTime
+	}
+	return now.Sub(p.session.proved.Get()) > 2*idleTime
+}
+
+func (c *conn) send(message []byte) error {
+	c.owed.Store(false)
+	_ = c.ws.SetWriteDeadline(time.Now().Add(writeTime)) // it only stores that
+	c.writing.Store(true)
+	c.blocked.Reset(c.patience)
+	defer c.writing.Store(false)
+	defer c.blocked.Stop()
+	return c.ws.WriteMessage(websocket.BinaryMessage, message)
+}
+
+// checkBlocked ends a write that lasts while nothing is read. What was read as it began has ended await's wait.
+func (c *conn) checkBlocked() {
+	switch silence := mono.Now().Sub(c.heard.Get()); {
+	case !c.writing.Load():
+	case silence >= c.patience:
+		c.end(os.ErrDeadlineExceeded)
+	default:
+		c.blocked.Reset(c.patience - silence)
+	}
+}
+
+// await starts the wait for anything to be read, unless that has begun, or ends it.
+func (c *conn) await(awaiting bool) {
+	c.stallMu.Lock()
+	defer c.stallMu.Unlock()
+	if c.awaiting == awaiting {
+		return
+	}
+	var deadline time.Time
+	if c.awaiting = awaiting; awaiting {
+		deadline = time.Now().Add(c.patience)
+	}
+	_ = c.ws.NetConn().SetReadDeadline(deadline) // the read finds any failure
+}
+
+func (c *conn) read() error {
+	for {
+		_, message, err := c.ws.NextReader()
+		for err == nil {
+			c.heard.Set(mono.Now())
+			c.await(false)
+			err = c.readRun(message)
+		}
+		if message == nil || !errors.Is(err, io.EOF) {
+			return err
+		}
+	}
+}
+
+// readRun returns io.EOF at the end of the message.
+func (c *conn) readRun(message io.Reader) error {
+	var header [wire.RunHeaderLen]byte
+	if _, err := io.ReadFull(message, header[:]); err != nil {
+		return err
+	}
+	h, s := wire.ParseRunHeader(header), c.session
+	if !c.owed.Swap(true) {
+		c.signal()
+	}
+	if !s.dialled() && s.proved.Get() == 0 && h.Length > strangerLength {
+		_, err := io.CopyN(io.Discard, message, int64(h.Length))
+		return err
+	}
+	data := runs.Get().(*[udp.SlotSize]byte)[:h.Length]
+	if _, err := io.ReadFull(message, data); err != nil {
+		return err
+	}
+	now := mono.Now()
+	s.pipes[pipeOf(h.Channel)].use(now)
+	c.inbox.add(c.ctx, udp.Message{Data: data, Segment: int(h.Segment), From: s.path.Addr, Carrier: s.path.Carrier, Channel: h.Channel, Stamp: now})
+	return nil
+}
+
+// setOptions is for the sockets of either end. An accepted one has its listener's.
+func (c *Carrier) setOptions(_, _ string, raw syscall.RawConn) (err error) {
+	closed := raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsent) // it only tunes
+		if mark := c.mark.Load(); mark != 0 {
+			err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, int(mark))
+		}
+	})
+	return errors.Join(closed, err)
+}
