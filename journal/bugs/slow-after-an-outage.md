@@ -1,6 +1,6 @@
 # Partly open: a flow can wait over 3 s after a host's outage has ended
 
-> **Open: flows take over 3 s to resume.** After an outage TCP waits out its own timeouts if its host runs Nebula or had no daemon, or if its reader's runs Nebula and had shut the window. Bulk transfers resume at once after an outage of 10 s or more, but some can then stall again for as long.
+> **Open: flows take over 3 s to resume.** After an outage TCP waits out its own timeouts if its host runs Nebula or had no daemon, or if its reader's runs Nebula and had shut the window. Bulk transfers resume at once after an outage of 10 s or more, but some can then stall again for as long, and one sent from user space can crawl for a minute.
 
 **Found by** earlier chaos runs ([the fourth closing check](../checks/closing-check-4.md)): TCP waited up to 4.5 s between Laneway hosts and 9.4 s with Nebula, and UDP 0.6 and 1.3 s. CI allowed 60 s and said nothing.
 
@@ -153,3 +153,10 @@ Batches of 12 runs with CUBIC shared four busy cores, with cuts of 14 to 17 s. *
 The builds also differ in other work on windows, which was not taken apart. Five of the 11 runs had a retry that was lost. In the others `ss` shows holes with many segments acknowledged above them, none marked as lost, and a timeout of 16 s running.
 The guess is that Linux's undo of a "spurious" timeout clears those marks, and RACK then no longer sees the segments. One run with the ICMP showed the same. Why it is rarer there is not known.
 **Next,** try the refusal in the device from the table of options: it alone keeps both the timeout short and the error away.
+
+## A sender in user space crawls after an outage
+
+Six uploads of 8 MB went through `userspace.forward`, over paths of 20 Mbit/s and a cut of 13 s. All resumed within 0.5 s. But in 3 of 4 runs, one or two then crawled, or the run had not ended after a minute. The gaps between one's reads were 13.1, 11.3, 9.7, 8.3 and 7.0 s.
+That looks like one timeout for each lost segment, from a round trip that the outage has taught gVisor's TCP. It was not traced further. No byte was wrong.
+
+**Tried:** `TCPMaxRTOOption` of 2 s, with `TCPMaxRetriesOption` of 450. No gap was then over 2 s, but some connection still crawled in 2 of 6 runs, and a third had not ended after 45 s. It was not kept, as the fault is that each hole needs a timeout.
