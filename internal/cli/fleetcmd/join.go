@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"strings"
 	"time"
@@ -193,7 +192,7 @@ func (o *joinOptions) persist(cmd *cobra.Command, try func(context.Context) (*pr
 		}
 		last = err
 		select {
-		case <-time.After(pause/2 + rand.N(pause/2)):
+		case <-time.After(protocol.Pause(err, pause)):
 		case <-ctx.Done():
 		}
 	}

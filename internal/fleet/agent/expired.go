@@ -71,6 +71,8 @@ func (r *renewal) run(ctx context.Context) error {
 		}
 		switch last = r.sync(ctx, wait); {
 		case last == nil:
+		case protocol.HasStatus(last, http.StatusTooManyRequests):
+			time.Sleep(protocol.Pause(last, lighthouseRetry))
 		case r.witness.ledger == nil: // and so nobody waits for this host
 			return last
 		case errors.Is(last, errNotRenewed): // a new CA needs a ledger too

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"math/rand/v2"
 	"time"
 
 	"laneway/internal/fleet/policy"
@@ -65,7 +64,7 @@ func (a *Agent) followAuthority(ctx context.Context) {
 			retry = min(2*retry, lastRetry)
 		}
 		select {
-		case <-time.After(retry/2 + rand.N(retry/2)):
+		case <-time.After(protocol.Pause(err, retry)):
 		case <-ctx.Done():
 		}
 		s.listProblems(ctx)

@@ -18,28 +18,46 @@ import (
 	"laneway/internal/units"
 )
 
-func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from caller, j *protocol.Join) (*store.Host, error) {
+// repeats reports whether a host that is on record has joined by this very request.
+func (a *authority) repeats(tx *store.Tx, h *store.Host, from caller, j *protocol.Join) (bool, error) {
+	if h.ShutOut() {
+		return false, errRevoked
+	}
 	hash := protocol.TokenHash(j.Secret)
-	h, err := tx.Host(from.id())
-	if err != nil {
-		return nil, err
-	} else if h != nil && h.ShutOut() {
-		return nil, errRevoked
-	}
 	token, err := tx.Token(hash)
-	if err != nil {
-		return nil, err
+	if err != nil || h.Membership == nil {
+		return false, err
 	}
-	member := h != nil && h.Membership != nil
-	unfinished := member && j.Certificate == "" // its join is on record, but it never got the reply
-	if unfinished {
-		if err := checkNotOvertaken(tx, h, token); err != nil {
-			return nil, err
+	if isUnfinished(h, j) {
+		if err := a.checkNotOvertaken(tx, h, token); err != nil || token == nil || token.Withdrawn {
+			return false, err
 		}
 	}
-	if member && h.Membership.Token == hash && (!unfinished || token != nil && !token.Withdrawn) {
+	if h.Membership.Token != hash {
+		return false, nil
+	}
+	if !isUnfinished(h, j) { // a crowd behind one NAT may all have missed their replies
 		a.failures.count(from.addr.Addr())
-		return h, checkKeepsName(h, j)
+	}
+	return true, checkKeepsName(h, j)
+}
+
+// isUnfinished reports whether a host's join is on record, though it never got the reply.
+func isUnfinished(h *store.Host, j *protocol.Join) bool {
+	return h != nil && h.Membership != nil && j.Certificate == ""
+}
+
+func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from caller, j *protocol.Join) (*store.Host, error) {
+	hash := protocol.TokenHash(j.Secret)
+	h, hostErr := tx.Host(from.id())
+	token, err := tx.Token(hash)
+	if err := cmp.Or(hostErr, err); err != nil {
+		return nil, err
+	}
+	if h != nil {
+		if repeated, err := a.repeats(tx, h, from, j); err != nil || repeated {
+			return h, err
+		}
 	}
 	if err := checkToken(token, a.Now()); err != nil {
 		return nil, err
@@ -48,7 +66,7 @@ func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from cal
 	case h == nil && j.Certificate == "":
 		h = &store.Host{ID: from.id()}
 		err = a.enrol(tx, h, trust, e, from, j, token)
-	case unfinished:
+	case isUnfinished(h, j):
 		h.SetGrant(token.Groups, a.Now())
 		err = cmp.Or(checkKeepsAddress(h, token), a.enrol(tx, h, trust, e, from, j, token))
 	default:
@@ -64,29 +82,6 @@ func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from cal
 		return nil, err
 	}
 	return h, tx.PutHost(h)
-}
-
-// checkNotOvertaken is for a join that was never confirmed, so that another copy of the database may have given out the same.
-func checkNotOvertaken(tx *store.Tx, h *store.Host, token *store.Token) error {
-	at, atErr := tx.HostsAt(h.Current.Addrs[0])
-	named, namedErr := tx.HostsNamed(h.Current.Name)
-	joined, err := tx.JoinedWith(h.Membership.Token)
-	if err := cmp.Or(atErr, namedErr, err); err != nil {
-		return err
-	}
-	const overtaken = "this host's join was not finished, and its %s has gone to another host since: join again with another name, in an empty directory"
-	switch rival := func(other *store.Host) bool {
-		return other.ID != h.ID && !other.ShutOut() && other.Source == store.Chosen
-	}; {
-	case h.Membership.Adopted:
-	case slices.ContainsFunc(at, rival):
-		return forbid(overtaken, "address")
-	case slices.ContainsFunc(named, rival):
-		return forbid(overtaken, "name")
-	case token != nil && token.Hash == h.Membership.Token && joined > token.Uses:
-		return forbid(overtaken, "token")
-	}
-	return nil
 }
 
 func checkToken(t *store.Token, now time.Time) error {

@@ -45,6 +45,8 @@ type authority struct {
 	witnesses   witnesses
 	invitations invitations
 	stranded    stranded
+	grants      grants
+	soundTokens soundTokens
 
 	standing watched[standing]
 	// head is the database's when it was last read, and confirmed how far the ledgers had that.
@@ -70,7 +72,7 @@ type authority struct {
 func Serve(ctx context.Context, listener net.Listener, o Options) error {
 	a := &authority{
 		Options: o, row: store.Authority{ID: rand.Text(), Addresses: o.Addresses},
-		presence: presence{hosts: map[string]*visitor{}}, witnesses: newWitnesses(), stepping: newTurn(),
+		presence: presence{hosts: map[string]*visitor{}}, witnesses: newWitnesses(), stepping: newTurn(), grants: grants{cost: firstCost, more: make(chan struct{}, 1)},
 		stranded: stranded{turn: newTurn(), stopgaps: map[string]string{}},
 	}
 	away, err := store.Read(ctx, o.Store, absence)
@@ -93,6 +95,7 @@ func Serve(ctx context.Context, listener net.Listener, o Options) error {
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.serveHTTPS(running, listener) })
 	group.Go(func() error { a.follow(running); return nil })
+	group.Go(func() error { a.grantInGroups(running); return nil })
 	err = group.Wait()
 	a.signOff(context.WithoutCancel(ctx))
 	return err

@@ -45,6 +45,11 @@ type standing struct {
 
 var noDatabase = standing{reason: "the authority cannot use its database: see its log"}
 
+func (a *authority) lacksDatabase() bool {
+	s, _ := a.standing.load()
+	return s == noDatabase
+}
+
 func catchingUp(round store.Round, answers store.Answers) standing {
 	return standing{round: round.ID, reason: "the authority signs nothing until a lighthouse has confirmed that its database is the newest: " + answers.Advice()}
 }

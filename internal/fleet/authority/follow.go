@@ -34,13 +34,13 @@ func (a *authority) follow(ctx context.Context) {
 	}
 }
 
-// step reads the database, and writes to it if there is cause.
+// step reads the database, and writes to it if there is cause. It goes ahead of the hosts' requests, so only the database itself can make it late.
 func (a *authority) step(ctx context.Context) error {
 	a.stepping.Lock()
 	defer a.stepping.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, databaseTime)
 	defer cancel()
-	due, err := store.Read(ctx, a.Store, a.writeIsDue)
+	due, err := store.Read(ctx, a.Store.Ahead(), a.writeIsDue)
 	if err == nil && due {
 		err = a.write(ctx)
 	}
@@ -72,7 +72,7 @@ func (a *authority) write(ctx context.Context) error {
 	last, _ := a.standing.load()
 	b := &beat{row: a.row, reports: a.presence.unwritten(time.Now()), progress: a.witnesses.news()}
 	b.row.Seen, b.row.Beats, b.row.Progress = time.Now(), a.row.Beats+1, store.Progress{Phase: store.CatchingUp}
-	if err := a.Store.Update(ctx, func(tx *store.Tx) error {
+	if err := a.Store.Ahead().Update(ctx, func(tx *store.Tx) error {
 		for _, part := range []func(*store.Tx, *beat) error{a.putNews, a.decide, a.takeStock} {
 			if err := part(tx, b); err != nil {
 				return err
@@ -188,7 +188,7 @@ func (a *authority) signOff(ctx context.Context) {
 	defer cancel()
 	a.row.Seen, a.row.Phase = time.Now(), store.Stopped
 	last := &beat{row: a.row, reports: a.presence.unwritten(never)}
-	if err := a.Store.Update(ctx, func(tx *store.Tx) error { return errors.Join(a.putNews(tx, last), tx.PutAuthority(a.row)) }); err != nil {
+	if err := a.Store.Ahead().Update(ctx, func(tx *store.Tx) error { return errors.Join(a.putNews(tx, last), tx.PutAuthority(a.row)) }); err != nil {
 		a.Log.Warn("Cannot note in the database that the authority has stopped", "error", err)
 	}
 }

@@ -35,6 +35,7 @@ const (
 type caller struct {
 	key  []byte
 	addr netip.AddrPort
+	conn *connection
 }
 
 func (c caller) id() string { return store.HostID(c.key) }
@@ -55,7 +56,7 @@ func (a *authority) serveHTTPS(ctx context.Context, listener net.Listener) error
 	mux.Handle("POST "+protocol.ListedPath, endpoint[protocol.Lookup, policy.Holders]{a, protocol.MaxRequest, a.screenMember, (&holders{authority: a, turn: newTurn()}).lookUp})
 	server := &http.Server{
 		Handler: mux, BaseContext: func(net.Listener) context.Context { return ctx }, ErrorLog: slog.NewLogLogger(a.Log.Handler(), slog.LevelDebug),
-		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTime, ReadTimeout: requestTime, WriteTimeout: 2 * requestTime,
+		ConnContext: withConnection, MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTime, ReadTimeout: requestTime, WriteTimeout: 2 * requestTime,
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	err = server.Serve(tls.NewListener(netutil.LimitListener(listener, maxConnections), &tls.Config{
@@ -116,7 +117,7 @@ type endpoint[T, Reply any] struct {
 }
 
 func (e endpoint[T, Reply]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	from := caller{addr: netip.MustParseAddrPort(r.RemoteAddr)}
+	from := caller{addr: netip.MustParseAddrPort(r.RemoteAddr), conn: r.Context().Value(connectionKey{}).(*connection)}
 	update, err := e.answer(w, r, from)
 	if err == nil {
 		reply(w, http.StatusOK, update)
@@ -127,6 +128,8 @@ func (e endpoint[T, Reply]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case delayed:
 		refusal = protocol.Refuse(http.StatusServiceUnavailable, "%v", delay)
+	case errors.Is(err, context.DeadlineExceeded) && !e.lacksDatabase(): // it has waited behind the others
+		refusal = errBusy()
 	case !meant:
 		if r.Context().Err() == nil {
 			e.Log.Error("A request failed", "path", r.URL.Path, "from", from.addr, "error", err)
@@ -142,11 +145,11 @@ func (e endpoint[T, Reply]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (e endpoint[T, Reply]) answer(w http.ResponseWriter, r *http.Request, from caller) (_ *Reply, err error) {
 	ctx, cancel := context.WithTimeout(r.Context(), requestTime)
 	defer cancel()
-	if from.key, err = protocol.Authenticate(r, e.Keys.Exchange); err != nil {
+	if from.key, err = from.conn.authenticate(r, e.Keys.Exchange); err != nil {
 		return nil, cmp.Or(e.screenSource(ctx, from), err)
 	}
-	if s, _ := e.standing.load(); s == noDatabase { // at once, so that the host tries another authority
-		return nil, s.refusal()
+	if e.lacksDatabase() { // at once, so that the host tries another authority
+		return nil, noDatabase.refusal()
 	}
 	if err := e.screen(ctx, from); err != nil {
 		return nil, err

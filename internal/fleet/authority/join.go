@@ -1,18 +1,15 @@
 package authority
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"time"
+	"net/http"
 
 	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
 )
-
-// ledgerWait leaves a host the time to hear why its join waits. It is no shorter because in a crowd
-// the ledger queues behind the other joins, and a request that was repeated would lengthen that queue.
-const ledgerWait = 7 * time.Second
 
 // errDryRun rolls a transaction back.
 var errDryRun = errors.New("a dry run")
@@ -23,24 +20,65 @@ func (a *authority) join(ctx context.Context, from caller, j *protocol.Join) (*p
 	if err != nil {
 		return nil, err
 	}
-	var h *store.Host
-	var head int64
-	if err := a.issue(ctx, func(tx *store.Tx, trust *store.Trust) (err error) {
-		h, err = a.admit(tx, trust, e, from, j)
-		if head = tx.Head(); err == nil && j.DryRun {
-			return errDryRun
+	admit := func(tx *store.Tx, trust *store.Trust) (*store.Host, error) { return a.admit(tx, trust, e, from, j) }
+	if j.DryRun {
+		return a.dryRun(ctx, e, admit)
+	}
+	g, err := a.earlierJoin(ctx, from, j)
+	if err != nil {
+		return nil, err
+	}
+	if g != nil {
+		a.awaitConfirmed(ctx, g.head)
+	} else {
+		g = a.grants.add(ctx.Done(), admit)
+		err := g.await(ctx)
+		from.conn.newcomer = protocol.HasStatus(err, http.StatusTooManyRequests)
+		if err != nil {
+			return nil, err
 		}
-		return err
-	}); errors.Is(err, errDryRun) {
-		invalid, err := store.Read(ctx, a.Store, func(tx *store.Tx) ([]string, error) { return tx.Invalid(a.Now()) })
-		return &protocol.Update{Policy: e.Bytes, Invalid: invalid}, err
-	} else if err != nil {
+	}
+	if !g.confirmed { // unless it is for a lighthouse's next key, this says why
+		if err := a.Store.View(ctx, func(tx *store.Tx) error { return admin.CheckConfirmed(tx, g.head, store.Successor(g.host.ID)) }); err != nil {
+			return nil, err
+		}
+	}
+	a.Log.Info("A host has joined", "name", g.host.Current.Name, "address", g.host.Current.Addrs[0], "from", from.addr)
+	if s, _ := a.standing.load(); s.edition != nil { // which may have a revocation that came meanwhile
+		e = s.edition
+	}
+	return &protocol.Update{Policy: e.Bytes, Certificate: g.host.Certificate}, nil
+}
+
+func (a *authority) dryRun(ctx context.Context, e *edition, admit func(*store.Tx, *store.Trust) (*store.Host, error)) (*protocol.Update, error) {
+	err := a.issue(ctx, func(tx *store.Tx, trust *store.Trust) error {
+		_, err := admit(tx, trust)
+		return cmp.Or(err, errDryRun)
+	})
+	if !errors.Is(err, errDryRun) {
 		return nil, err
 	}
-	a.confirmed.await(ctx, ledgerWait, func(confirmed int64) bool { return confirmed >= head })
-	if err := a.Store.View(ctx, func(tx *store.Tx) error { return admin.CheckConfirmed(tx, head, store.Successor(h.ID)) }); err != nil {
-		return nil, err
+	invalid, err := store.Read(ctx, a.Store, func(tx *store.Tx) ([]string, error) { return tx.Invalid(a.Now()) })
+	return &protocol.Update{Policy: e.Bytes, Invalid: invalid}, err
+}
+
+// earlierJoin answers a request that is repeated, by a read. It returns nil for any other.
+func (a *authority) earlierJoin(ctx context.Context, from caller, j *protocol.Join) (*grant, error) {
+	if from.conn.newcomer { // so that being refused again costs nothing
+		return nil, nil
 	}
-	a.Log.Info("A host has joined", "name", h.Current.Name, "address", h.Current.Addrs[0], "from", from.addr)
-	return &protocol.Update{Policy: e.Bytes, Certificate: h.Certificate}, nil
+	return store.Read(ctx, a.Store, func(tx *store.Tx) (*grant, error) {
+		h, err := tx.Host(from.id())
+		if h == nil {
+			return nil, err
+		}
+		if err := admin.CheckCaughtUp(tx); err != nil {
+			return nil, err
+		}
+		if repeated, err := a.repeats(tx, h, from, j); err != nil || !repeated {
+			return nil, err
+		}
+		head, err := tx.HostSeq(h.ID)
+		return &grant{host: h, head: head}, err
+	})
 }

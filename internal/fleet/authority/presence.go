@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -43,7 +44,8 @@ type visitor struct {
 	goneAfter time.Time // once none is open
 	limit     *rate.Limiter
 	// newRow tells the host's open request, or else its next, that its row has changed.
-	newRow chan struct{}
+	newRow  chan struct{}
+	renewal atomic.Pointer[grant] // its latest, which a later request may take over
 	// unwritten is the copy of the report that the database has yet to get, or nil.
 	unwritten *store.Report
 }

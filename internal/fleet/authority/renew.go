@@ -3,11 +3,13 @@ package authority
 import (
 	"context"
 	"hash/crc32"
+	"net/http"
 	"slices"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/keyring"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
@@ -30,35 +32,62 @@ func renewalIsDue(h *store.Host, e *edition, now time.Time) bool {
 	})
 }
 
-// refresh brings the row of a waiting host up to date with an edition. It reads the database only if
-// it has cause, since a new edition wakes every host at once.
-func (a *authority) refresh(ctx context.Context, h *store.Host, e *edition) (*store.Host, error) {
-	reread := func(tx *store.Tx) (*store.Host, error) { return liveHost(tx, h.ID) }
-	if _, blocked := slices.BinarySearch(e.Blocklist, h.Current.Fingerprint); blocked {
-		fresh, err := store.Read(ctx, a.Store, reread)
-		if err != nil {
-			return nil, err
-		}
-		h = fresh
-	}
-	if !renewalIsDue(h, e, a.Now()) {
-		return h, nil
-	}
-	var fresh *store.Host
-	err := a.issue(ctx, func(tx *store.Tx, trust *store.Trust) (err error) {
-		if fresh, err = reread(tx); err != nil {
+// errRenewing is what a host whose certificate has expired hears, if it has to hear something before its renewal is confirmed.
+const errRenewing admin.Delay = "the renewal waits for the lighthouses to store it"
+
+// refresh brings the row of a waiting host up to date with an edition, and queues its renewal if that is due. The request does not wait for
+// that, as a policy or a ledger's page may come first. It reads the database only if it has cause, since a new edition wakes every host at once.
+func (a *authority) refresh(ctx context.Context, r *syncRequest, e *edition) error {
+	if _, blocked := slices.BinarySearch(e.Blocklist, r.host.Current.Fingerprint); blocked {
+		if err := a.Store.View(ctx, r.readHost); err != nil {
 			return err
 		}
-		if renewalIsDue(fresh, e, a.Now()) {
-			if err := a.Keys.Renew(trust, fresh, a.Now()); err != nil {
-				return err
-			}
-		}
-		return tx.PutHost(fresh)
-	})
-	if err != nil && !protocol.IsFinal(err) { // the host must still get the policy
-		a.Log.Warn("Cannot renew a certificate", "name", h.Current.Name, "error", err)
-		return h, nil
 	}
-	return fresh, err
+	if r.renewal != nil || r.renewalFailed {
+		return nil
+	}
+	latest := &r.visit.visitor.renewal
+	if g := latest.Load(); g != nil && !isClosed(g.done) {
+		r.withheld, r.renewal = errRenewing, g
+	} else if renewalIsDue(r.host, e, a.Now()) {
+		r.withheld, r.renewal = errRenewing, a.renew(r.host.ID, e)
+		latest.Store(r.renewal)
+	}
+	return nil
+}
+
+// renew outlasts its request, since a lighthouse's may each be answered at once.
+func (a *authority) renew(id string, e *edition) *grant {
+	return a.grants.add(nil, func(tx *store.Tx, trust *store.Trust) (*store.Host, error) {
+		h, err := liveHost(tx, id)
+		if err != nil || !renewalIsDue(h, e, a.Now()) {
+			return h, err
+		}
+		if err := a.Keys.Renew(trust, h, a.Now()); err != nil {
+			return nil, err
+		}
+		return h, tx.PutHost(h)
+	})
+}
+
+// renewed follows a renewal that is done.
+func (a *authority) renewed(ctx context.Context, r *syncRequest) error {
+	g := r.renewal
+	r.renewal, r.withheld = nil, nil
+	r.visit.visitor.renewal.CompareAndSwap(g, nil)
+	switch {
+	case protocol.IsFinal(g.err):
+		return g.err
+	case protocol.HasStatus(g.err, http.StatusTooManyRequests):
+		r.renewalFailed, r.withheld, r.timeout = true, g.err, time.After(protocol.Pause(g.err, time.Second))
+	case g.err != nil: // the host must still get the policy
+		a.Log.Warn("Cannot renew a certificate", "name", r.host.Current.Name, "error", g.err)
+		r.renewalFailed = true
+	default:
+		if g.confirmed {
+			r.confirmedCertificate = g.host.Certificate
+		}
+		return a.Store.View(ctx, r.readHost) // which a command may have changed since
+	}
+	return nil
 }

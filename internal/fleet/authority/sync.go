@@ -36,6 +36,11 @@ type syncRequest struct {
 	// unconfirmed is the change that gave the host a certificate which it cannot have yet, and withheld says why.
 	unconfirmed int64
 	withheld    error
+	// renewal is nil unless one is under way. After one has failed, the next request tries again.
+	renewal       *grant
+	renewalFailed bool
+	// confirmedCertificate is the PEM that a renewal has brought.
+	confirmedCertificate string
 }
 
 func (a *authority) sync(ctx context.Context, from caller, s *protocol.Sync) (_ *protocol.Update, err error) {
@@ -148,7 +153,19 @@ func (a *authority) awaitNews(ctx context.Context, r *syncRequest, round string)
 		if r.Ledger == nil {
 			newRecords = nil
 		}
+		var renewed <-chan struct{}
+		timeout := r.timeout
+		if r.renewal != nil {
+			renewed, newlyConfirmed = r.renewal.done, nil
+			if r.Ledger == nil && r.expired(a.Now()) { // it cannot start without, and a renewal has its own bounds
+				timeout = nil
+			}
+		}
 		select {
+		case <-renewed:
+			if err := a.renewed(ctx, r); err != nil {
+				return nil, err
+			}
 		case <-newStanding:
 		case <-newRecords:
 		case <-newlyConfirmed:
@@ -156,7 +173,7 @@ func (a *authority) awaitNews(ctx context.Context, r *syncRequest, round string)
 			if err := a.Store.View(ctx, r.readHost); err != nil {
 				return nil, err
 			}
-		case <-r.timeout:
+		case <-timeout:
 			return update, r.excuse(update, s, a.Now())
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -184,7 +201,7 @@ func (a *authority) news(ctx context.Context, r *syncRequest, s standing) (updat
 		update.Policy = s.edition.Bytes
 	}
 	if s.stage == granting {
-		if r.host, err = a.refresh(ctx, r.host, s.edition); err != nil {
+		if err := a.refresh(ctx, r, s.edition); err != nil {
 			return nil, err
 		}
 		if err := a.addCertificate(ctx, update, r); err != nil {
@@ -199,7 +216,13 @@ func (a *authority) news(ctx context.Context, r *syncRequest, s standing) (updat
 
 // addCertificate gives out none that a restore would forget, since a revocation would then miss it.
 func (a *authority) addCertificate(ctx context.Context, u *protocol.Update, r *syncRequest) error {
-	if confirmed, _ := a.confirmed.load(); r.host.Certificate == r.Certificate || confirmed < r.unconfirmed && !r.host.Prepared {
+	switch confirmed, _ := a.confirmed.load(); {
+	case r.host.Certificate == r.Certificate:
+		return nil
+	case r.host.Certificate == r.confirmedCertificate:
+		u.Certificate = r.host.Certificate
+		return nil
+	case (r.renewal != nil || confirmed < r.unconfirmed) && !r.host.Prepared:
 		return nil
 	}
 	return a.Store.View(ctx, func(tx *store.Tx) (err error) {

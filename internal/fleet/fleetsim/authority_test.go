@@ -77,7 +77,7 @@ func (o *office) stop(powerCut bool) {
 	commands.kill(powerCut)
 }
 
-// freeze stops the authority's reading from its database as well as from the network, by taking every reader's place.
+// freeze stops the authority's reading from its database as well as from the network, by taking the place of each reader that goes ahead.
 func (o *office) freeze() {
 	if o.serving == nil {
 		return
@@ -85,8 +85,8 @@ func (o *office) freeze() {
 	o.note("the authority is paused")
 	o.thaw()
 	frozen, thaw := context.WithCancel(o.t.Context())
-	for range 2 * 8 {
-		o.serving.running.Go(func() { _ = o.served.View(frozen, func(*store.Tx) error { <-frozen.Done(); return nil }) })
+	for range 8 {
+		o.serving.running.Go(func() { _ = o.served.Ahead().View(frozen, func(*store.Tx) error { <-frozen.Done(); return nil }) })
 	}
 	o.machine.change(func() { o.machine.frozen = true })
 	o.thaw = func() { thaw(); o.machine.change(func() { o.machine.frozen = false }) }

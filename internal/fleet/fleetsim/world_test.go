@@ -223,3 +223,9 @@ func (w *world) eventually(what string, limit time.Duration, step func() error) 
 		}
 	}
 }
+
+func (l *lines) copy() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.all)
+}

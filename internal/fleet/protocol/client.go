@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"time"
@@ -95,7 +96,7 @@ func call[Reply, Request any](ctx context.Context, c *Client, path string, reque
 	if status != http.StatusOK {
 		refusal := &Refusal{Status: status, Reason: http.StatusText(status)}
 		_ = json.Unmarshal(body, refusal) // net/http's own refusals are not JSON
-		if !refusal.Final() {
+		if !refusal.Final() && refusal.RetryAfter == 0 {
 			c.Close() // another authority may do better
 		}
 		return nil, refusal
@@ -129,6 +130,15 @@ func (c *Client) post(ctx context.Context, path string, body []byte) (status int
 func IsFinal(err error) bool {
 	refusal, ok := errors.AsType[*Refusal](err)
 	return ok && refusal.Final() || errors.Is(err, ErrWrongFleet)
+}
+
+// Pause returns a random wait before a request that has failed is repeated. It is up to usual, beyond any time that the authority has asked for.
+func Pause(err error, usual time.Duration) time.Duration {
+	pause := usual/2 + rand.N(usual/2)
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		pause += time.Duration(min(refusal.RetryAfter, int(replyTime.Seconds()))) * time.Second
+	}
+	return pause
 }
 
 // IsForbidden reports whether the authority has refused the host or its token.

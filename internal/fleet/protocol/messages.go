@@ -131,11 +131,13 @@ type Restore struct {
 type Refusal struct {
 	Status int    `json:"-"`
 	Reason string `json:"error"`
+	// RetryAfter is the least that a host should wait, in seconds, if the authority is busy. The connection stays open.
+	RetryAfter int `json:"retry_after,omitempty"`
 }
 
 // Refuse makes a Refusal.
 func Refuse(status int, format string, args ...any) *Refusal {
-	return &Refusal{status, fmt.Sprintf(format, args...)}
+	return &Refusal{Status: status, Reason: fmt.Sprintf(format, args...)}
 }
 
 func (r *Refusal) Error() string { return r.Reason }

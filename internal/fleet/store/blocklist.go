@@ -40,12 +40,12 @@ func (tx *Tx) bareFingerprints() ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	if last := tx.store.bare.Load(); last != nil && last.seq == seq {
+	if last := tx.bare.Load(); last != nil && last.seq == seq {
 		return last.fingerprints, nil
 	}
 	fingerprints, err := settingOrZero[[]string](tx, blocklistID)
 	if err == nil {
-		tx.store.bare.Store(&bareRow{seq, fingerprints})
+		tx.bare.Store(&bareRow{seq, fingerprints})
 	}
 	return fingerprints, err
 }

@@ -59,6 +59,7 @@ func (tx *Tx) hasForgotten(r Row, now time.Time) (bool, error) {
 func (tx *Tx) DropExpired(now time.Time) (int, error) {
 	hosts, hostsErr := column[int64](tx, `DELETE FROM hosts WHERE drop_at > 0 AND drop_at <= $1 RETURNING drop_at`, now.Unix())
 	tokens, err := column[int64](tx, `DELETE FROM tokens WHERE drop_at <= $1 RETURNING drop_at`, now.Unix())
+	clear(tx.rows)
 	if err := cmp.Or(hostsErr, err); err != nil {
 		return 0, err
 	}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -103,26 +105,63 @@ func (tx *Tx) PutImported(h *Host) error {
 	if h.Ephemeral() {
 		dropAt = h.Lapses().Unix()
 	}
-	changed, err := put(tx, hosts, h.ID, dropAt, h)
-	if err != nil || !changed {
+	old, err := tx.Host(h.ID)
+	if err != nil {
 		return err
 	}
-	exec := func(query string, args ...any) {
-		if err == nil {
-			err = tx.exec(query, args...)
-		}
+	if changed, err := put(tx, hosts, h.ID, dropAt, h); err != nil || !changed {
+		return err
 	}
-	for _, derived := range []string{"names", "addresses", "blocked"} {
-		exec(`DELETE FROM `+derived+` WHERE host = $1`, h.ID)
-	}
-	for _, c := range h.Issued {
-		exec(`INSERT INTO names VALUES ($1, $2) ON CONFLICT DO NOTHING`, nameKey(c.Name), h.ID)
+	was, is := indexOf(old), indexOf(h)
+	return cmp.Or(
+		reindex(tx, "names", h.ID, was.names, is.names, func(name string) error {
+			return tx.exec(`INSERT INTO names VALUES ($1, $2)`, []byte(name), h.ID)
+		}),
+		reindex(tx, "addresses", h.ID, was.addresses, is.addresses, func(addr [16]byte) error {
+			return tx.exec(`INSERT INTO addresses VALUES ($1, $2)`, addr[:], h.ID)
+		}),
+		reindex(tx, "blocked", h.ID, was.blocked, is.blocked, func(b blockedRow) error {
+			return tx.exec(`INSERT INTO blocked VALUES ($1, $2, $3) ON CONFLICT DO NOTHING`, b.fingerprint, b.dropAt, h.ID)
+		}))
+}
+
+// hostIndex is a host's rows in the tables that are derived from its body.
+type hostIndex struct {
+	names     map[string]bool
+	addresses map[[16]byte]bool
+	blocked   map[blockedRow]bool
+}
+
+type blockedRow struct {
+	fingerprint string
+	dropAt      int64
+}
+
+// indexOf has no rows for nil.
+func indexOf(h *Host) hostIndex {
+	x := hostIndex{map[string]bool{}, map[[16]byte]bool{}, map[blockedRow]bool{}}
+	for _, c := range cmp.Or(h, new(Host)).Issued {
+		x.names[string(nameKey(c.Name))] = true
 		for _, addr := range c.Addrs {
-			exec(`INSERT INTO addresses VALUES ($1, $2) ON CONFLICT DO NOTHING`, addressKey(addr), h.ID)
+			x.addresses[addr.As16()] = true
 		}
 		if h.Revoked || c.Blocked || c.Withheld { // hosts take an entry that leaves early for a lost revocation
-			exec(`INSERT INTO blocked VALUES ($1, $2, $3)`, c.Fingerprint, c.Lapses().Unix(), h.ID)
+			x.blocked[blockedRow{c.Fingerprint, c.Lapses().Unix()}] = true
 		}
+	}
+	return x
+}
+
+// reindex replaces a host's rows in one of those tables, unless they are the same, as after a renewal.
+func reindex[T comparable](tx *Tx, table, host string, was, is map[T]bool, insert func(T) error) (err error) {
+	if maps.Equal(was, is) {
+		return nil
+	}
+	if len(was) > 0 {
+		err = tx.exec(`DELETE FROM `+table+` WHERE host = $1`, host)
+	}
+	for row := range is {
+		err = cmp.Or(err, insert(row))
 	}
 	return err
 }

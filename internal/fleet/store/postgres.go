@@ -32,6 +32,7 @@ var postgres = dialect{
 	forUpdate:  ` FOR UPDATE`,
 	readClock:  `SELECT clock_timestamp()`,
 	readAddr:   `SELECT coalesce(host(inet_server_addr()), '')`,
+	selectList: `SELECT value::bigint FROM json_array_elements_text($1::text::json)`,
 	engine:     InPostgres,
 }
 
@@ -108,7 +109,7 @@ func explainTLS(err error) error {
 // ServerAddrs returns those known of the machines on which the database may be, or none if it is reached through no network.
 // Behind a container's published port or a pooler, the address that was dialled is not the one that the server knows.
 func (tx *Tx) ServerAddrs() (addrs []netip.Addr, err error) {
-	if dialled := tx.store.dialled.Load(); dialled != nil && dialled.IsValid() {
+	if dialled := tx.dialled.Load(); dialled != nil && dialled.IsValid() {
 		addrs = append(addrs, *dialled)
 	}
 	text, err := one[string](tx, tx.readAddr)

@@ -123,10 +123,10 @@ func (tx *Tx) FollowKeepers(inForce Progress) error {
 
 // quorumIsStored reports whether the quorum is confirmed, and the policy that tells the starting hosts of it.
 func (tx *Tx) quorumIsStored(all Keepers, inForce Progress) (bool, error) {
-	written, seqErr := one[int64](tx, `SELECT seq FROM settings WHERE id = $1`, ballotID)
+	written, seqErr := tx.row(settings, ballotID)
 	confirmed, confirmedErr := tx.Confirmed(all)
 	lacking, err := tx.KeepersWithout(inForce.Serial, NoSuccessor)
-	return min(confirmed, inForce.Published) >= written && len(lacking) == 0, cmp.Or(seqErr, confirmedErr, err)
+	return min(confirmed, inForce.Published) >= written.seq && len(lacking) == 0, cmp.Or(seqErr, confirmedErr, err)
 }
 
 // Quorum returns a policy's.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"database/sql"
 	"encoding/json"
 	"fmt"
@@ -32,31 +33,59 @@ type Row struct {
 	Body   json.RawMessage `json:"body"`
 }
 
+type rowKey struct {
+	table table
+	id    string
+}
+
+// storedRow is zero if there is none.
+type storedRow struct {
+	seq  int64
+	body string
+}
+
+func (tx *Tx) row(t table, id string) (storedRow, error) {
+	r, known := tx.rows[rowKey{t, id}]
+	if known {
+		return r, nil
+	}
+	err := tx.each(func(rows *sql.Rows) error { return rows.Scan(&r.seq, &r.body) }, `SELECT seq, body FROM `+string(t)+` WHERE id = $1`, id)
+	if err == nil {
+		tx.rows[rowKey{t, id}] = r
+	}
+	return r, err
+}
+
 func get[T any](tx *Tx, t table, id string) (*T, error) {
-	return first(bodies[T](tx, `SELECT body FROM `+string(t)+` WHERE id = $1`, id))
+	r, err := tx.row(t, id)
+	if err != nil || r.seq == 0 {
+		return nil, err
+	}
+	value := new(T)
+	if err := json.Unmarshal([]byte(r.body), value); err != nil {
+		return nil, failed(err)
+	}
+	return value, nil
 }
 
 // put writes a row, unless it is there already.
 func put[T any](tx *Tx, t table, id string, dropAt int64, value T) (changed bool, err error) {
-	body, err := encodeBody(value)
-	if err != nil {
+	body, encodeErr := encodeBody(value)
+	old, err := tx.row(t, id)
+	if err := cmp.Or(encodeErr, err); err != nil || old.body == body {
+		tx.latestPut = max(tx.latestPut, old.seq)
 		return false, err
 	}
-	seq, err := one[int64](tx, `SELECT seq FROM `+string(t)+` WHERE id = $1 AND body = $2`, id, body)
-	if tx.latestPut = max(tx.latestPut, seq); err != nil || seq != 0 {
-		return false, err
-	}
-	if err := tx.advance(); err != nil {
-		return false, err
-	}
-	tx.latestPut = tx.head
+	tx.advance()
+	tx.latestPut, tx.rows[rowKey{t, id}] = tx.head, storedRow{tx.head, body}
 	return true, tx.exec(`INSERT INTO `+string(t)+` VALUES ($1, $2, $3, $4)
 		ON CONFLICT (id) DO UPDATE SET seq = excluded.seq, drop_at = excluded.drop_at, body = excluded.body`, id, tx.head, dropAt, body)
 }
 
 // HostSeq returns the number of the latest change to a host.
 func (tx *Tx) HostSeq(id string) (int64, error) {
-	return one[int64](tx, `SELECT seq FROM hosts WHERE id = $1`, id)
+	r, err := tx.row(hosts, id)
+	return r.seq, err
 }
 
 // HostsAfter returns the IDs of those that have changed since Head was seq.

@@ -4,6 +4,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	_ "embed"
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	maxReaders = 8
+	maxReaders, maxReadersAhead = 8, 2
 	// statementTime bounds the wait for each answer, and so not a transaction that imports a large directory.
 	statementTime = 20 * time.Second
 )
@@ -31,16 +32,28 @@ var roundsSchema string
 
 // Store is an open database. It is safe for concurrent use.
 type Store struct {
+	*database
+	// writers lets one at a time wait for the turn to write. readers have a queue of their own, so that a crowd of them keeps no connection from a writer.
+	writers, readers *semaphore.Weighted
+	ahead            *Store
+}
+
+type database struct {
 	db *sql.DB
 	// writer queues this process's writers, which SQLite would have sleep and try again.
-	writer *semaphore.Weighted
-	streak streak // the writer's
-	// readers have a queue of their own, so that a crowd of them keeps no connection from a writer.
-	readers *semaphore.Weighted
+	writer  *semaphore.Weighted
+	streak  streak // the writer's
 	bare    atomic.Pointer[bareRow]
 	dialled atomic.Pointer[netip.Addr] // see openPostgres
 	dialect
 }
+
+func (d *database) withQueues(readers int64) *Store {
+	return &Store{database: d, writers: semaphore.NewWeighted(1), readers: semaphore.NewWeighted(readers)}
+}
+
+// Ahead returns the same database with queues of its own. However many wait for s, its callers wait for one transaction of theirs at most.
+func (s *Store) Ahead() *Store { return cmp.Or(s.ahead, s) }
 
 // dialect holds the statements in which the two databases differ.
 type dialect struct {
@@ -51,7 +64,9 @@ type dialect struct {
 	readHead, forUpdate string
 	// readClock is empty if the database has this machine's.
 	readClock string
-	engine    Engine
+	// selectList selects the numbers of its one argument, which is a JSON array.
+	selectList string
+	engine     Engine
 }
 
 var (
@@ -60,6 +75,7 @@ var (
 		countHeads: `SELECT count(*) FROM sqlite_schema WHERE name = 'head'`,
 		readHead:   `SELECT seq, '' FROM head`,
 		readAddr:   `SELECT ''`,
+		selectList: `SELECT value FROM json_each($1)`,
 		engine:     InSQLite,
 	}
 
@@ -70,7 +86,8 @@ var (
 
 // Open connects to a PostgreSQL URL, or else opens an SQLite file. It creates the tables if there are none.
 func Open(ctx context.Context, location string) (_ *Store, err error) {
-	s := &Store{writer: semaphore.NewWeighted(1), readers: semaphore.NewWeighted(maxReaders), dialect: sqlite}
+	s := (&database{writer: semaphore.NewWeighted(1), dialect: sqlite}).withQueues(maxReaders)
+	s.ahead = s.withQueues(maxReadersAhead)
 	name := location
 	if IsPostgres(location) {
 		name, s.dialect = "PostgreSQL", postgres // the URL may hold a password
@@ -81,7 +98,7 @@ func Open(ctx context.Context, location string) (_ *Store, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s.db.SetMaxIdleConns(maxReaders + 1)
+	s.db.SetMaxIdleConns(maxReaders + maxReadersAhead + 1)
 	if err := s.migrate(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", name, explainTLS(err)), s.Close())
 	}
@@ -124,6 +141,10 @@ func (s *Store) Update(ctx context.Context, f func(*Tx) error) error {
 }
 
 func (s *Store) update(ctx context.Context, f func(*Tx) error) error {
+	if err := s.writers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.writers.Release(1)
 	if err := s.writer.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -183,13 +204,16 @@ func (s *Store) transact(ctx context.Context, options *sql.TxOptions, f func(*Tx
 		return failed(err)
 	}
 	defer tx.Rollback() //nolint:errcheck // it does nothing after a commit
-	t := &Tx{ctx: ctx, sql: tx, silence: silence, dialect: &s.dialect, store: s}
+	t := &Tx{ctx: ctx, sql: tx, silence: silence, database: s.database, rows: map[rowKey]storedRow{}}
 	if !options.ReadOnly && s.beginWrite != "" {
 		if err := t.exec(s.beginWrite); err != nil {
 			return err
 		}
 	}
 	if err := f(t); err != nil {
+		return err
+	}
+	if err := t.putChanges(); err != nil {
 		return err
 	}
 	committing = !options.ReadOnly

@@ -40,7 +40,7 @@ func crowd(t *testing.T, s *Store) {
 	for range 4 {
 		writers.Go(func() {
 			for t.Context().Err() == nil {
-				_ = s.Update(t.Context(), func(tx *Tx) error { time.Sleep(20 * time.Millisecond); return tx.advance() })
+				_ = s.Update(t.Context(), func(tx *Tx) error { time.Sleep(20 * time.Millisecond); tx.advance(); return nil })
 			}
 		})
 	}
@@ -59,7 +59,7 @@ func TestPostgresAsOthersSetItUp(t *testing.T) {
 		crowd(t, openForTest(t, url))
 		s := openForTest(t, url)
 		for range 10 {
-			if err := s.Update(t.Context(), (*Tx).advance); err != nil {
+			if err := s.Update(t.Context(), func(tx *Tx) error { tx.advance(); return nil }); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -129,7 +129,7 @@ func TestACrowdOfWritersStarvesNoCommand(t *testing.T) {
 	crowd(t, authority)
 	for range 8 {
 		time.Sleep(200 * time.Millisecond)
-		if err := command.Update(t.Context(), (*Tx).advance); err != nil {
+		if err := command.Update(t.Context(), func(tx *Tx) error { tx.advance(); return nil }); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -142,8 +142,8 @@ func TestTwoHistoriesShareNoNumberWhileTheClockIsBehind(t *testing.T) {
 	for range 5 {
 		_ = s.Update(t.Context(), func(tx *Tx) error {
 			tx.head = future
-			err := tx.advance()
-			numbers[must(tx.Head(), err)] = true
+			tx.advance()
+			numbers[tx.Head()] = true
 			return errUndo
 		})
 	}

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -17,10 +19,13 @@ type Tx struct {
 	sql       *sql.Tx
 	head      int64
 	latestPut int64
-	*dialect
+	*database
+	// changes has the numbers that advance has given out, until the commit writes them.
+	changes []int64
+	// rows has those that have been read or written by their IDs. Nobody else can change them meanwhile.
+	rows   map[rowKey]storedRow
 	server string         // see dialect.readHead
 	skew   *time.Duration // see clockSkew
-	store  *Store
 	// silence ends the transaction, unless another statement begins in time.
 	silence *time.Timer
 }
@@ -33,21 +38,31 @@ func (tx *Tx) LatestPut() int64 { return tx.latestPut }
 
 // advance numbers a change. The numbers follow the clock, so that a restored database does not give one out again.
 // While the clock is behind them, a random step sees to that.
-func (tx *Tx) advance() error {
+func (tx *Tx) advance() {
 	if now := time.Now().UnixMicro(); now > tx.head {
 		tx.head = now
 	} else {
 		tx.head += 1 + rand.Int64N(10_000)
 	}
-	if err := tx.exec(`UPDATE head SET seq = $1`, tx.head); err != nil {
-		return err
+	tx.changes = append(tx.changes, tx.head)
+}
+
+func (tx *Tx) putChanges() error {
+	if len(tx.changes) == 0 {
+		return nil
 	}
-	return tx.exec(`INSERT INTO changes VALUES ($1)`, tx.head)
+	return cmp.Or(tx.exec(`UPDATE head SET seq = $1`, tx.head), tx.exec(`INSERT INTO changes `+tx.selectList, listOf(tx.changes)))
+}
+
+// listOf returns the argument of dialect.selectList.
+func listOf(numbers []int64) string {
+	list, _ := json.Marshal(numbers) // it cannot fail
+	return string(list)
 }
 
 // Includes reports whether the database has been through the state in which Head was seq.
 func (tx *Tx) Includes(seq int64) (bool, error) {
-	if seq == 0 || seq == tx.head {
+	if seq == 0 || seq == tx.head || slices.Contains(tx.changes, seq) {
 		return true, nil
 	}
 	return one[bool](tx, `SELECT true FROM changes WHERE seq = $1`, seq)
