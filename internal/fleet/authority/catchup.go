@@ -41,6 +41,7 @@ type standing struct {
 	round   string
 	edition *edition // nil while waiting
 	reason  string   // why it is not granting
+	alone   bool     // it knows of no authority at another address
 }
 
 var noDatabase = standing{reason: "the authority cannot use its database: see its log"}
@@ -55,7 +56,9 @@ func catchingUp(round store.Round, answers store.Answers) standing {
 }
 
 func (s standing) refusal() *protocol.Refusal {
-	return protocol.Refuse(http.StatusServiceUnavailable, "%s", s.reason)
+	refusal := protocol.Refuse(http.StatusServiceUnavailable, "%s", s.reason)
+	refusal.Stay = s.alone // or a crowd's new handshakes would keep the round from ending
+	return refusal
 }
 
 // catchUp begins, continues or ends a round. The caller holds a.stepping, and adds the edition.

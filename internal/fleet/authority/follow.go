@@ -123,6 +123,7 @@ func (a *authority) decide(tx *store.Tx, b *beat) error {
 	if b.standing, err = a.catchUp(tx); err != nil {
 		return err
 	}
+	b.standing.alone = !slices.ContainsFunc(others, func(other *store.Authority) bool { return !slices.Equal(other.Addresses, a.Addresses) })
 	if err := a.dropExpired(tx, b.standing); err != nil || b.standing.stage == waiting {
 		return err
 	}

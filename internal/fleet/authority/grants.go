@@ -49,7 +49,7 @@ type grants struct {
 // errBusy asks a host back for when half the queue has gone.
 func errBusy() *protocol.Refusal {
 	refusal := protocol.Refuse(http.StatusTooManyRequests, "the authority is busy with other hosts: try again in a few seconds")
-	refusal.RetryAfter = int(maxBacklog / 2 / time.Second)
+	refusal.Stay, refusal.RetryAfter = true, int(maxBacklog/2/time.Second) // all of them wait for the one database
 	return refusal
 }
 

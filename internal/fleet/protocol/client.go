@@ -96,7 +96,7 @@ func call[Reply, Request any](ctx context.Context, c *Client, path string, reque
 	if status != http.StatusOK {
 		refusal := &Refusal{Status: status, Reason: http.StatusText(status)}
 		_ = json.Unmarshal(body, refusal) // net/http's own refusals are not JSON
-		if !refusal.Final() && refusal.RetryAfter == 0 {
+		if !refusal.Final() && !refusal.Stay {
 			c.Close() // another authority may do better
 		}
 		return nil, refusal

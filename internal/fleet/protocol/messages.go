@@ -131,8 +131,10 @@ type Restore struct {
 type Refusal struct {
 	Status int    `json:"-"`
 	Reason string `json:"error"`
-	// RetryAfter is the least that a host should wait, in seconds, if the authority is busy. The connection stays open.
+	// RetryAfter is the least that a host should wait, in seconds, if the authority is busy.
 	RetryAfter int `json:"retry_after,omitempty"`
+	// Stay says that no other authority would do better, so the host should keep its connection.
+	Stay bool `json:"stay,omitempty"`
 }
 
 // Refuse makes a Refusal.

@@ -118,3 +118,14 @@ func (tx *Tx) ServerAddrs() (addrs []netip.Addr, err error) {
 	}
 	return addrs, err
 }
+
+// flush comes before each statement that is sent alone. It sends the writes since the last one in one round trip.
+func (tx *Tx) flush() error {
+	tx.silence.Reset(statementTime)
+	if tx.unsent.Len() == 0 {
+		return nil
+	}
+	batch := tx.unsent
+	tx.unsent = pgx.Batch{}
+	return failed(tx.conn.Raw(func(conn any) error { return conn.(*stdlib.Conn).Conn().SendBatch(tx.ctx, &batch).Close() }))
+}

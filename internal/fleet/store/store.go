@@ -199,12 +199,17 @@ func (s *Store) transact(ctx context.Context, options *sql.TxOptions, f func(*Tx
 			err = fmt.Errorf("%w, and the change may or may not have been made", err)
 		}
 	}()
-	tx, err := s.db.BeginTx(ctx, options)
+	conn, err := s.db.Conn(ctx)
+	if err != nil {
+		return failed(err)
+	}
+	defer conn.Close()
+	tx, err := conn.BeginTx(ctx, options)
 	if err != nil {
 		return failed(err)
 	}
 	defer tx.Rollback() //nolint:errcheck // it does nothing after a commit
-	t := &Tx{ctx: ctx, sql: tx, silence: silence, database: s.database, rows: map[rowKey]storedRow{}}
+	t := &Tx{ctx: ctx, conn: conn, sql: tx, silence: silence, database: s.database, rows: map[rowKey]storedRow{}}
 	if !options.ReadOnly && s.beginWrite != "" {
 		if err := t.exec(s.beginWrite); err != nil {
 			return err
@@ -213,7 +218,7 @@ func (s *Store) transact(ctx context.Context, options *sql.TxOptions, f func(*Tx
 	if err := f(t); err != nil {
 		return err
 	}
-	if err := t.putChanges(); err != nil {
+	if err := cmp.Or(t.putChanges(), t.flush()); err != nil {
 		return err
 	}
 	committing = !options.ReadOnly

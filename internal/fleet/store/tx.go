@@ -11,12 +11,16 @@ import (
 	"time"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // Tx is a transaction. It is valid until the function that was given it returns.
 type Tx struct {
 	ctx       context.Context
+	conn      *sql.Conn
 	sql       *sql.Tx
+	unsent    pgx.Batch // see flush
 	head      int64
 	latestPut int64
 	*database
@@ -83,15 +87,24 @@ func (tx *Tx) clockSkew() (time.Duration, error) {
 	return *tx.skew, nil
 }
 
+// exec may leave a statement's error to a later call, or to the commit.
 func (tx *Tx) exec(query string, args ...any) error {
-	tx.silence.Reset(statementTime)
+	if tx.engine == InPostgres && len(args) > 0 { // one with none may be a script
+		tx.unsent.Queue(query, args...)
+		return nil
+	}
+	if err := tx.flush(); err != nil {
+		return err
+	}
 	_, err := tx.sql.ExecContext(tx.ctx, query, args...)
 	return failed(err)
 }
 
 // each calls scan for each row of a query.
 func (tx *Tx) each(scan func(*sql.Rows) error, query string, args ...any) error {
-	tx.silence.Reset(statementTime)
+	if err := tx.flush(); err != nil {
+		return err
+	}
 	rows, err := tx.sql.QueryContext(tx.ctx, query, args...)
 	if err != nil {
 		return failed(err)
