@@ -27,8 +27,21 @@ type operator struct {
 	named   []*host
 	edition int
 	// idle has the certificates of the hosts that have joined and run no daemon, until a command picks them.
-	idle  []cert.Certificate
-	names int
+	idle []cert.Certificate
+	// These count the names that have been asked for, and the commands.
+	names, issued int
+}
+
+// command runs one at either authority, if there are two.
+func (w *world) command(f func(context.Context, admin.Admin) error) error {
+	w.mu.Lock()
+	at := w.office
+	w.issued++
+	if w.twin != nil && w.issued%2 == 0 {
+		at = w.twin
+	}
+	w.mu.Unlock()
+	return at.command(f)
 }
 
 // report writes a command's outcome in the diary.
@@ -41,7 +54,7 @@ func (w *world) report(err error, format string, args ...any) error {
 
 func (w *world) newToken(uses int, lifetime time.Duration) (*token, error) {
 	t := &token{uses: uses}
-	if err := w.office.command(func(ctx context.Context, a admin.Admin) (err error) {
+	if err := w.command(func(ctx context.Context, a admin.Admin) (err error) {
 		t.Token, err = a.NewToken(ctx, &store.Token{Uses: uses, Groups: []string{"first"}, Lifetime: lifetime, Expires: time.Now().Add(day)})
 		return err
 	}); w.report(err, "token") != nil {
@@ -53,7 +66,7 @@ func (w *world) newToken(uses int, lifetime time.Duration) (*token, error) {
 }
 
 func (w *world) withdraw(t *token) error {
-	if err := w.office.command(func(ctx context.Context, a admin.Admin) error {
+	if err := w.command(func(ctx context.Context, a admin.Admin) error {
 		_, head, err := a.Withdraw(ctx, (&store.Token{Hash: t.hash()}).ID())
 		if err == nil {
 			err = a.AwaitSigning(ctx)
@@ -120,7 +133,7 @@ func (w *world) takeIdle() (c cert.Certificate) {
 func (w *world) banBy(what string, c cert.Certificate, change func(context.Context, admin.Admin) (int64, error), shows func(*store.Host) bool) error {
 	b := &ban{cert: c}
 	w.history.with(func() { w.history.bans = append(w.history.bans, b) })
-	if err := w.office.command(func(ctx context.Context, a admin.Admin) error {
+	if err := w.command(func(ctx context.Context, a admin.Admin) error {
 		head, err := change(ctx, a)
 		return published(ctx, a, head, err)
 	}); w.report(err, "%s %s", what, c.Name()) != nil {
@@ -154,7 +167,7 @@ func (w *world) setRules(named []*host) error {
 	for _, h := range named {
 		text, names = text+fmt.Sprintf("  %s: [\"%s:4242\"]\n", h.name, h.machine.addr), append(names, h.name)
 	}
-	if err := w.office.command(func(ctx context.Context, a admin.Admin) error {
+	if err := w.command(func(ctx context.Context, a admin.Admin) error {
 		head, _, err := a.SetRules(ctx, admin.RulesFile{Name: "rules.yml", Text: []byte(text)})
 		if err == nil {
 			w.mu.Lock()
@@ -178,7 +191,7 @@ func (w *world) setRules(named []*host) error {
 // audit makes a grant that reads everything. If the fleet confirms that, the database must have had all that was confirmed before.
 func (w *world) audit() error {
 	check, wrong := w.history.audit(), ""
-	err := w.office.command(func(ctx context.Context, a admin.Admin) error {
+	err := w.command(func(ctx context.Context, a admin.Admin) error {
 		_, err := a.Grant(ctx, func(tx *store.Tx) error {
 			wrong = check(tx)
 			return tx.PutToken(&store.Token{Hash: protocol.TokenHash([]byte(rand.Text())), Expires: time.Now()})

@@ -39,17 +39,22 @@ var shapes = map[string]shape{
 
 func TestStorms(t *testing.T) {
 	t.Parallel()
+	for name, s := range shapes {
+		forSeeds(t, name, s, (*world).weatherStorms)
+	}
+	forSeeds(t, "two_databases", shapes["three"], (*world).split)
+}
+
+func forSeeds(t *testing.T, name string, s shape, story func(*world)) {
 	first, count := *firstSeed, *seeds
 	if *oneSeed != 0 {
 		first, count = *oneSeed, 1
 	}
-	for name, s := range shapes {
-		for seed := first; seed < first+count; seed++ {
-			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
-				t.Parallel()
-				mustBeRight(t, s, seed, (*world).weatherStorms)
-			})
-		}
+	for seed := first; seed < first+count; seed++ {
+		t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+			t.Parallel()
+			mustBeRight(t, s, seed, story)
+		})
 	}
 }
 

@@ -69,6 +69,7 @@ type world struct {
 
 	mu     sync.Mutex
 	office *office
+	twin   *office  // nil, or another authority with a database of its own
 	laptop *process // from which new hosts join
 	// hosts has those that are or may become lighthouses, and then the servers. The last of those has short certificates.
 	hosts, candidates, servers []*host

@@ -15,6 +15,9 @@ import (
 // changeMemory is how long Includes remembers. A lighthouse that was off for longer hands its ledger back, which does no harm.
 const changeMemory = 30 * 24 * time.Hour
 
+// knownChanges has those, and the latest change to each row, however old.
+const knownChanges = `(SELECT seq FROM changes UNION ALL SELECT seq FROM hosts UNION ALL SELECT seq FROM tokens UNION ALL SELECT seq FROM settings) AS known`
+
 // table is one of those whose rows are numbered as they change.
 type table string
 
@@ -116,8 +119,7 @@ func (tx *Tx) Unseen(rows []Row) ([]Row, error) {
 	for _, r := range rows {
 		list = strconv.AppendInt(append(list, ','), r.Seq, 10)
 	}
-	seen, err := column[int64](tx, `SELECT seq FROM (SELECT seq FROM changes UNION ALL SELECT seq FROM hosts
-		UNION ALL SELECT seq FROM tokens UNION ALL SELECT seq FROM settings) AS known WHERE seq IN (`+string(list)+`) ORDER BY seq`)
+	seen, err := column[int64](tx, `SELECT seq FROM `+knownChanges+` WHERE seq IN (`+string(list)+`) ORDER BY seq`)
 	return slices.DeleteFunc(rows, func(r Row) bool {
 		_, found := slices.BinarySearch(seen, r.Seq)
 		return found

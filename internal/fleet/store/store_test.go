@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"laneway/internal/fleet/policy/policytest"
@@ -238,4 +239,18 @@ func TestALargeBlocklistIsDecodedOncePerChange(t *testing.T) {
 	if block(list[:1], nil); !slices.Equal(blocklist(), list) {
 		t.Error("a change is not read")
 	}
+}
+
+// An export, or a join that is run again, waits for its row's change to be confirmed.
+func TestARowThatIsMonthsOldHasNotBeenRolledBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openForTest(t, filepath.Join(t.TempDir(), "fleet.db"))
+		h, _ := member()
+		must(0, s.Update(t.Context(), func(tx *Tx) error { return errors.Join(tx.PutHost(h), tx.SetStoppedFor("a later change")) }))
+		time.Sleep(2 * changeMemory)
+		must(0, s.Update(t.Context(), func(tx *Tx) error { _, err := tx.DropExpired(time.Now()); return err }))
+		if !must(Read(t.Context(), s, func(tx *Tx) (bool, error) { return tx.Includes(must(tx.HostSeq(h.ID))) })) {
+			t.Error("the database does not include it")
+		}
+	})
 }

@@ -69,7 +69,7 @@ func (tx *Tx) Includes(seq int64) (bool, error) {
 	if seq == 0 || seq == tx.head || slices.Contains(tx.changes, seq) {
 		return true, nil
 	}
-	return one[bool](tx, `SELECT true FROM changes WHERE seq = $1`, seq)
+	return one[bool](tx, `SELECT true FROM `+knownChanges+` WHERE seq = $1 LIMIT 1`, seq)
 }
 
 // clockSkew returns how far the database's clock is ahead of this machine's. Machines compare times by that one.
