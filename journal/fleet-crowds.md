@@ -1,0 +1,44 @@
+# 10,000 hosts join at once
+
+## The problem
+
+A tester, a model, had 10,000 hosts join at one instant. 89 to 445 got in, while over 9,000 spent the token and an address.
+Each join was a transaction with its own flush, in one queue with the authority's beat, which confirms joins. After 10 s there the beat called the database dead, and each retry was another write.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Let 16 joins into the queue at once | The tester's trial: 8,856 to 10,000 in 37 s. Each still waits for its own flush |
+| A savepoint for each join of a group | Two more statements each. Not needed: a join reads and refuses before it writes |
+| **One goroutine commits 40 ms of joins and renewals at a time** | Below |
+
+## What was changed
+
+| Change | What it is for |
+|---|---|
+| Groups share a transaction, and one check that the ledgers have it | The flush, and about 20 queries for each host |
+| The beat has queues of its own | Only the database can make it late |
+| A repeated join is a read, and counts the token's hosts once in a round | It read every host's row, in the writers' turn |
+| Past 5 s of queued work, by the measured cost, a host is refused at once | Nothing is spent on a host that will have given up. It keeps its connection |
+| A request does not wait for its renewal | A revocation passes 10,000 renewals |
+| SQLite's statements are parsed once, and a transaction remembers the rows that it has read | 21 statements for a join became 8 |
+| A connection remembers its key | A Diffie-Hellman exchange for each request |
+| A sole authority that is catching up tells hosts to keep their connections | See the restart below |
+
+They were built together, and only the last two were timed by themselves.
+
+## Measured
+
+FIGURES
+
+## Wrong guesses
+
+- **The restart took 8 s or 20 s, by chance.** If the round outlasted the 3 s that a request waits, every host got a 503, closed its connection and shook hands again, which kept the round from ending. Since they stay, it has taken 9 s.
+- **The remembered key gained nothing that could be seen**: 11.5 s before and 13.7 s after on SQLite, and 22.6 and 25.2 s on PostgreSQL, in one run each. The exchange is 5% of the profile, and the machine's noise was larger.
+- **PostgreSQL is not slow for the refusals.** A queue of 10 s, or hosts that wait as they are told, more than halved those, and took 22 and 23 s against 25.
+
+## What stands in the way on PostgreSQL
+
+Its statements take 5 s in all, by `pg_stat_statements`. But the joins of a group still ask one after another: for the key, the name twice and the address, and then write. On cores that the crowd's handshakes fill, a round trip took about 0.3 ms.
+The next step is to read a whole group's keys, names and free addresses in one round trip.
