@@ -219,3 +219,28 @@ func TestALighthouseThatReturnsToTheRulesCountsOnceAnotherKnowsOfThat(t *testing
 		w.mustRefuse(w.setRules(w.candidates[1:]), "a restored database would know none of those that stay")
 	})
 }
+
+// One snapshot would take the database and that vote back together.
+func TestALighthouseBesideTheDatabaseDoesNotVote(t *testing.T) {
+	t.Parallel()
+	mustBeRight(t, shape{lighthouses: 3, beside: true}, 1, func(w *world) {
+		before, holder := w.remember(), w.candidates[1]
+		stop(w.candidates[2])
+		must(0, w.join(must(w.newToken(1, day)), false))
+		w.powerCut()
+		w.office.lose(rewound, before)
+		w.startAllBut(holder)
+		w.mustRefuse(w.audit(), "let light-1 reach the authority")
+	})
+}
+
+// The two that are off would be a majority to an old database.
+func TestNewLighthousesDoNotOutvoteTheOld(t *testing.T) {
+	t.Parallel()
+	mustBeRight(t, shape{lighthouses: 3, most: 5}, 1, func(w *world) {
+		stop(w.candidates[:2]...)
+		w.mustRefuse(w.setRules(w.candidates), "let light-0 and light-1")
+		w.mustRefuse(w.audit(), "let light-0 and light-1")
+		w.mustRecover()
+	})
+}
