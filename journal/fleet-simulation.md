@@ -26,9 +26,9 @@ SQLite, `net/http` and TLS ran as they were. A disk takes no virtual time, so a 
 | A database or a state directory that is emptied, restored from a copy, or rewound in place | An open host refuses each confirmed ban, unless it ran before that or took the word of one that did. It never forgets one |
 | Lighthouses added and removed | After each storm, and after a power cut with no authority, everything works within 30 s, with a minority dead |
 
-The storms lose disks only in the combinations that the fleet promises to survive.
+The storms lose disks only in the combinations that the fleet promises to survive. A tenth kind runs two live databases through partitions. Short stories play the worst orders, and each row of [the quorum's table](fleet-quorum.md#measured).
 
-**Not in it:** PostgreSQL, two authorities or two live databases, real tunnels, directions, `rotate-ca`, ephemeral hosts, wrong clocks, and a crash between two writes with no wait between them.
+**Not in it:** PostgreSQL, two authorities on one database, real tunnels, directions, `rotate-ca`, ephemeral hosts, wrong clocks, and a crash between two writes with no wait between them.
 
 ## What it found
 
@@ -40,3 +40,22 @@ The storms lose disks only in the combinations that the fleet promises to surviv
 Both are in the released rule. Neither showed in the recorded chaos runs, whose lighthouses never changed.
 
 It also found one in the new quorum before that was committed, in 3 of 25 seeds of `four_with_beside`. A backup does not say which ledger is beside the database, so that one became a voter if it was silent in the round.
+
+## Planted bugs
+
+`experiments/fleet-mutants/run` plants 14, one at a time. With one seed of each shape, as in CI:
+
+| Noticed by | Bugs |
+|---|---|
+| A storm | One ledger confirms. A majority waives the rest. A minority opens the gate |
+| Only a story | No round at a start. A minority ends a round. An empty ledger votes, or a half-filled one. A lower serial agrees. A copied disk opens the gate. One witness is enough |
+| Nothing, until a story was written for it | A ledger beside the database votes. No joint step. A token's uses come back |
+| Nothing | A row's revocation is not merged. By reading, the hosts' policy brings it back too |
+
+So one seed's storms are a weak net. Most of these need three faults in the right order, and the running hosts mend much by themselves. `TestTheChecksNoticeWhatIsWrong` shows that each check can speak.
+
+## How far a seed repeats
+
+It fixes what is drawn: the faults, their victims and the gaps between them. Keys, the product's own jitter and the order of goroutines are new in each run, and a storm begins when the last check has ended.
+In four runs of one seed, three had the same 185 starts and faults in the same order, and one had 182. Their times differed, and 141 to 143 commands succeeded. So a failure prints its whole diary, and may need several runs to show again.
+A seed takes about 5 s of CPU, and 15 times that under the race detector.

@@ -4,5 +4,5 @@
 //	go test ./internal/fleet/fleetsim -fleet.seeds 200
 //	go test ./internal/fleet/fleetsim -run Storms/three$ -fleet.seed 17 -v
 //
-// A seed fixes the faults and their times, but not the order in which goroutines run. See journal/fleet-simulation.md.
+// A seed fixes the faults, but not the order in which goroutines run. See journal/fleet-simulation.md.
 package fleetsim

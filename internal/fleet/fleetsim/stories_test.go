@@ -244,3 +244,15 @@ func TestNewLighthousesDoNotOutvoteTheOld(t *testing.T) {
 		w.mustRecover()
 	})
 }
+
+func TestARestoreGivesATokenNoUseBack(t *testing.T) {
+	t.Parallel()
+	mustBeRight(t, shapes["three"], 1, func(w *world) {
+		single := must(w.newToken(1, day))
+		before := w.remember()
+		must(0, w.join(single, false))
+		w.office.lose(restored, before)
+		w.office.start(false)
+		w.mustRefuse(w.join(single, false), "is spent")
+	})
+}
