@@ -50,6 +50,39 @@ On 100 drawn links with up to 10% of loss, 40 ms of jitter and a round trip of 2
 
 In the worst seeds lanes are slow to open or to find paths of their own, as a third of their probe trains are incomplete.
 
+### At 80 ms
+
+`rough/far` is 8 × 200 Mbit/s that lose 5%. Nearly every round trip there has a repair that is lost too, so TCP sees over three round trips. Its 4 MB buffer then holds it to half of a path.
+BBR suffers more, since it keeps only two of its *least* round trips in flight. So a leg that has room sends each repair twice. Medians of 4 seeds, in % of clean paths:
+
+| | CUBIC | BBR |
+|---|---|---|
+| No tunnel | 0.4 | 52 |
+| Before the trial | 11 | |
+| Repairs go once | 57 | 37 |
+| Twice, from 0.25 expected second losses in a round trip | 61 | 50 |
+| From 0.03. **0.05 was kept** | 57 | 56 |
+
+That was measured with copies for any background loss. They now need a trial's verdict, so that no leg sends them behind a policer.
+The target of 70% is missed. One repair still doubles TCP's round trip, and only parity sent ahead, larger buffers or early acknowledgement would remove that.
+
+### Rates that change each second
+
+`rough/rates` draws each of 8 paths from 5 to 100 Mbit/s. One leg alone gets 90% of such a link in the model. Eight CUBIC transfers get 65% of the paths, which is 94% of what they get when each is put on its own with no tunnel. BBR gets 74% of that ideal.
+The scheduler moves a lane off each path that has turned slow, about 90 times in 14 s, so a path that turns fast is often empty. That is the main loss, and it is not the window's.
+Letting TCP keep a queue for the leg's peak rate gave CUBIC 3 points, and a four times longer wait one more. Neither was kept.
+
+## On real daemons
+
+Four cores of a busy VM, with no time stolen, and 8 × 50 Mbit/s. Each figure is one run, in Mbit/s. The last three rows had copies of repairs.
+
+| | Limit | e3a2b90a | Now | No tunnel |
+|---|---|---|---|---|
+| 10% loss at 20 ms, CUBIC, with no copies | 330 | 22 to 34, in another sitting | 201, 226 | 7, in that sitting |
+| The same, with copies | 330 | | 304, 307 | |
+| The same with BBR | 330 | 41 to 82, likewise | 282, 272, 267 | 270, 184, 230 |
+| 5% at 80 ms: CUBIC; BBR | 348 | | 300, 247; **114**, 295 | BBR: 231, 261 |
+
 ## What is left
 
 Eight hosts on one link that loses 5% fill it, but unevenly. Those that proved the loss first keep the queue long, and the last may then never try: it got 4% of its share in the model, against 26 before, when the link was 79% used.

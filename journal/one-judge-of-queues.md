@@ -32,6 +32,15 @@ If the path delivers an eighth more, the delay before was its own, and the floor
 | The ceiling is the floor and the present reach | 99, 93 | 96, 53 | 33 | |
 | **That, with the latest delay at the lower rate as the floor, and no pause in growth under the ceiling** | 99, 96 | 99, 86 | 33 | |
 
+On real daemons with 20 ms of jitter, in turn, one transfer got 101 and 100% of its path, and with e3a2b90a 34 and 91.
+
+## The other three
+
+Only windows read the judge so far. `experiments/windows/one-judge-everywhere.patch` moves `RTT.Queued`, `Delay.Standing` and `compat`'s comparisons to it, with each probe as a round. A lane's window settles what its probes leave unknown.
+The tests of `path`, `schedule` and `compat` pass with it, and `lossy-link-is-kept-at-40-ms` did not show in one run, as bounded round trips no longer count.
+But a burst then leaves fewer lanes full (`TestOnlyLastingQueuesAreBottlenecks`), `TestLightFlowsStayOnTheirPathsWhileACoreStalls` sees other moves, and one seed of striping filled 4.7 paths of the 5 that it must. None was traced.
+Probes are so sparse that a real queue's swings look like jitter, so their verdict is often unknown.
+
 ## Wrong guesses
 
 - **The scatter seemed to measure jitter.** Most of it was our own doing. The window takes a sample's burst out of its delay at the leg's pace, which on a shared link is several times too much. The raw delay there is smooth.

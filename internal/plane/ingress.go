@@ -59,6 +59,7 @@ type flow struct {
 	stripe   []*legWindow   // its stream's legs, of which leg is the first
 	turn     int            // counts its batches, for touchStripe
 	floor    stripe.Floor
+	carried  packet.Carried // of a UDP flow
 
 	generation uint64
 	wait       wire.Wait // not zero while the last move may be draining

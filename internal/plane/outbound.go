@@ -224,6 +224,9 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		} else if len(it.Data) >= place.FullSegment {
 			t.placer.Foresee(&f.place, now)
 		}
+		if it.Info.Proto == packet.UDP && f.stream == nil && len(it.Data) >= fullDatagram {
+			f.noteCarried(it)
+		}
 		if f.due(t, now) || f.stream != nil && f.stream.Retries.Repeated() {
 			it = o.review(it, f, &key, t, now)
 		}
@@ -378,7 +381,7 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 	if it.Info.TCPFlags&packet.SYN != 0 {
 		f.place.Opens()
 	}
-	if key.Proto != packet.TCP {
+	if key.Proto != packet.TCP && f.stream == nil {
 		f.place.CountUnrepaired(false)
 	}
 	f.place.SetRelayedAcks(key.Proto == packet.TCP && t.Path().Relay != nil)

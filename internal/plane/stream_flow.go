@@ -14,7 +14,7 @@ import (
 	"laneway/internal/trunk"
 )
 
-// A TCP transfer to a peer that has agreed to it crosses as a stream (package repair). Its packets wait for their leg's window, and
+// A transfer, by TCP or by a transport inside UDP, to a peer that has agreed to it crosses as a stream (package repair). Its packets wait for their leg's window, and
 // what is lost of them is sent again. To the order guard a stream is one generation, whichever legs it takes. See journal/repair.md.
 
 // peerStreams is the streams to and from one peer. They outlive its tunnels.
@@ -55,8 +55,19 @@ func (s *sender) continues(from *sender) bool {
 
 // startsStream reports whether f, which has none, should begin one with the item.
 func (f *flow) startsStream(it *item, leg *sender, now mono.Time) bool {
-	return leg.lane.tunnel.placer.Repairable(&f.place, now) && it.Info.Proto == packet.TCP && len(it.Data) >= place.FullSegment && it.SegmentLen() >= minSlice &&
-		leg.takesStreams() && leg.lane.tunnel.peer.streams.pressure() < beginBelow
+	tcp := it.Info.Proto == packet.TCP && len(it.Data) >= place.FullSegment && it.SegmentLen() >= minSlice
+	udp := f.carried.Reliable() && it.SegmentLen() >= fullDatagram
+	return (tcp || udp) && leg.lane.tunnel.placer.Repairable(&f.place, now) && leg.takesStreams() && leg.lane.tunnel.peer.streams.pressure() < beginBelow
+}
+
+// fullDatagram is the least length of the packets of a transfer over UDP (RFC 9000, 14).
+const fullDatagram = 1200
+
+// noteCarried looks at what a UDP flow is sending. Others than those that carry a transfer may be real-time, and never wait for a repair.
+func (f *flow) noteCarried(it *item) {
+	if headers := it.Info.L4 + packet.UDPHeaderLen; !it.Info.LaterFragment && len(it.Data) > headers {
+		f.carried.Note(it.Data[headers:], max(1, it.SegmentLen()-headers))
+	}
 }
 
 // beginStream follows move, whose generation the stream takes.
@@ -65,7 +76,7 @@ func (f *flow) beginStream() {
 	streams.mu.Lock()
 	defer streams.mu.Unlock()
 	f.stream = repair.NewStream(f.generation, f.wait, &streams.kept, &f.leg.openWindow().Leg)
-	f.stream.Tunnel = f.tunnel.serial
+	f.stream.Tunnel, f.stream.Timely = f.tunnel.serial, f.carried.Reliable()
 }
 
 // streamOver reports whether f has a stream that can take no more, or that its receiver may be about to forget.

@@ -16,6 +16,8 @@ type Burst struct {
 	Asks bool
 	// Hint has any of wire.ChunkQueued, wire.ChunkStriped and wire.ChunkTrain.
 	Hint wire.ChunkHeader
+	// spare says that a copy follows, so its loss calls for no repair.
+	spare bool
 }
 
 func (b *Burst) end() uint64 { return b.Offset + uint64(b.Size) }

@@ -208,7 +208,7 @@ func (l *Leg) launch(burst *Burst, now mono.Time) {
 	} else if burst.Asks || l.unasked >= l.Window.AckEvery() {
 		burst.Asks, l.unasked = true, 0
 	}
-	l.flights.push(flight{Burst: *burst, sent: now, behind: l.together})
+	l.flights.push(flight{Burst: *burst, sent: now, behind: l.together, reinjected: burst.spare})
 	l.together += burst.Size
 	l.unnumbered++
 	l.lastSent = now

@@ -60,6 +60,8 @@ type Stream struct {
 	Wait wire.Wait
 	// Tunnel is for the caller to name the one that it began on.
 	Tunnel uint64
+	// Timely gives its repairs a deadline, as the flow may carry real-time data beside a transfer's.
+	Timely bool
 	// Retries belongs to the thread that reads the flow, and needs no lock.
 	Retries Retries
 
@@ -88,6 +90,8 @@ type Stream struct {
 	end  uint64
 	// Each byte below end is in one of these, or in flight.
 	acked, lost, unsent ranges
+	// twice has the repairs that have left as spares, and are to be sent once more.
+	twice ranges
 	// advanced is when its oldest byte was last acknowledged, or it ceased to be empty.
 	advanced mono.Time
 }
@@ -141,11 +145,23 @@ func (s *Stream) Draining(now mono.Time) bool {
 // one that was dropped, so that the receiving program can read none of them. And packets older than maxAge would teach it a timeout of over 3 s.
 // But one that advances as its window grows has dropped nothing, and is catching up.
 func (s *Stream) Futile(now mono.Time) bool {
+	if s.missedDeadline(now) {
+		return true
+	}
 	if s.kept.len() == 0 || s.Stalled(now) <= 0 && !s.congested(now) {
 		return false
 	}
 	age := now.Sub(s.kept.first().queued)
 	return age > 2*s.maxWait() && (s.Retries.Repeated() || age > maxAge)
+}
+
+// missedDeadline reports whether a Timely stream's oldest bytes have held the rest up for longer than a few repairs take.
+func (s *Stream) missedDeadline(now mono.Time) bool {
+	if !s.Timely || s.kept.len() == 0 {
+		return false
+	}
+	rtt, variation := s.first().Window.RTT()
+	return now.Sub(s.advanced) > repairDeadline+timelyRounds*(rtt+variation)+2*s.maxLag && !s.first().SendsTrains()
 }
 
 // Stalled returns for how long s has not advanced, beyond the longest wait for the window.
@@ -169,7 +185,7 @@ func (s *Stream) End() {
 	for s.kept.len() > 0 {
 		s.release(s.kept.pop())
 	}
-	s.waitingBytes, s.acked, s.lost, s.unsent = 0, nil, nil, nil
+	s.waitingBytes, s.acked, s.lost, s.unsent, s.twice = 0, nil, nil, nil, nil
 }
 
 // shed drops a packet of a stream that goes on.
@@ -188,7 +204,7 @@ func (s *Stream) release(r Record) {
 	r.buffer.Release()
 }
 
-func (s *Stream) hasWork() bool { return len(s.lost)+len(s.unsent)+s.waiting.len() > 0 }
+func (s *Stream) hasWork() bool { return len(s.lost)+len(s.twice)+len(s.unsent)+s.waiting.len() > 0 }
 
 func (s *Stream) acknowledge(from, to uint64, now mono.Time) {
 	if s.Ended() {
@@ -199,6 +215,7 @@ func (s *Stream) acknowledge(from, to uint64, now mono.Time) {
 	}
 	s.acked.add(from, to)
 	s.lost.remove(from, to)
+	s.twice.remove(from, to)
 	s.unsent.remove(from, to) // a probe may have had them
 	for s.kept.len() > 0 && s.kept.first().end() <= s.oldest() {
 		s.release(s.kept.pop())
@@ -245,6 +262,15 @@ func (s *Stream) take(b *Batch, sub *subflow, bytes, stride int, now mono.Time) 
 		burst := s.cut(b, run.From, min(run.To, run.From+limit), stride, mono.Never)
 		s.lost.remove(burst.Offset, burst.end())
 		sub.Leg.counts.Repaired += burst.Datagrams()
+		burst.spare = sub.Leg.Window.RepairsTwice()
+		if burst.spare {
+			s.twice.add(burst.Offset, burst.end())
+		}
+		return burst, now
+	}
+	if len(s.twice) > 0 {
+		burst := s.cut(b, s.twice[0].From, min(s.twice[0].To, s.twice[0].From+limit), stride, mono.Never)
+		s.twice.remove(burst.Offset, burst.end())
 		return burst, now
 	}
 	queuedBy := mono.Never // each thread's time may be a little behind another's
@@ -296,7 +322,8 @@ func (s *Stream) dequeue(sub *subflow, now mono.Time) {
 		s.shed(r, now)
 		return
 	}
-	if signal && r.ecn != packet.NotECT {
+	early := s.Timely && !s.congested(now) && waited <= w.Patience() // QUIC's usual Reno takes far longer than CUBIC to regain a cut
+	if signal && r.ecn != packet.NotECT && !early {
 		packet.SetECN(r.bytes[wire.RecordHeaderLen:], packet.CE)
 	}
 	r.offset = s.end

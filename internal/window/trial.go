@@ -22,6 +22,8 @@ const (
 	trialGrowth, beyondTCP       = 1.5, 8
 	// A path's own loss is at most these shares of its datagrams: in all, and counting each run as one.
 	mostOwn, mostOwnRuns = 0.2, 0.12
+	// Repairs go twice once lostTwice datagrams in a round trip would otherwise need a third try.
+	lostTwice = 0.05
 	// The wait after a trial that has failed grows fourfold from firstRetrial, up to maxRetrials times.
 	firstRetrial, maxRetrials = time.Second, 3
 )
@@ -53,6 +55,13 @@ type trial struct {
 
 // OwnLoss returns the share of datagrams that a trial has shown the path to lose at any rate, or 0.
 func (c *Controller) OwnLoss() float64 { return c.background.own.share() }
+
+// RepairsTwice reports whether to send each repair twice. That is so if the path has room to spare, and loses so much that
+// repairs are often lost too. Its flows are then limited by their own windows and buffers, which each further try holds up.
+func (c *Controller) RepairsTwice() bool {
+	loss, datagrams := c.OwnLoss(), c.rate*c.span(0)/Datagram
+	return loss*loss*datagrams > lostTwice && c.saturation.evidence < proof/2 && c.state < competing
+}
 
 // suspectsOwnLoss reports whether the loss that the leg has yielded to is likely to prove the path's own. To slow TCP for it would cost many seconds.
 func (c *Controller) suspectsOwnLoss() bool {

@@ -20,7 +20,11 @@ func roughCases() (cases []Case) {
 	lossy("rough/far", 8, 200, 80*ms, 5)
 	lossy("rough/one-link", 1, 200, 20*ms, 5)
 	jitter := Scenario{Paths: edited(equal(1, 100, 30*ms, 100*ms), func(_ int, p *Path) { p.Jitter = 20 * ms }), Transfers: 1, From: 4 * second, End: 16 * second}
+	varying := Scenario{Paths: equal(8, 50, 20*ms, 20*ms), Transfers: 8, Vary: second, From: 2 * second, End: 14 * second}
+	overrun := Scenario{Paths: equal(8, 25, 10*ms, 20*ms), Transfers: 7, Streams: 1, StreamRate: 2 * 25 * mbit / streamBits, Calls: 4}
 	return append(cases,
+		Case{"rough/rates", "8 transfers on 8 paths of 5 to 100 Mbit/s, drawn again each second; round trip 20 ms", Figure{}, fixed(varying)},
+		Case{"rough/overrun", "7 transfers and 4 flows of calls beside a UDP flow of twice one of 8 x 25 Mbit/s", callFigure, fixed(overrun)},
 		Case{"rough/jitter", "1 transfer on 100 Mbit/s, round trip 30 ms, with up to 20 ms of jitter each way", Figure{}, fixed(jitter)},
 		Case{"rough", "paths with up to 10% of loss, 40 ms of jitter and a round trip of 200 ms, drawn from the seed", Figure{}, drawRough})
 }
@@ -45,4 +49,13 @@ func drawRough(r *rand.Rand) Scenario {
 	s.From = 2*second + 20*(roundTrip+2*jitter)
 	s.End = s.From + 8*second
 	return s
+}
+
+// vary draws each path's rate, now and at every Vary from now. Its queue keeps its size in bytes.
+func (t *trial) vary(r *rand.Rand) {
+	for i, p := range t.Paths {
+		scale := [...]float64{0.1, 0.3, 1, 2}[r.IntN(4)]
+		t.Net.Links[i].Rate, t.Net.Links[i].Queue = scale*p.Rate, time.Duration(float64(p.Queue)/scale)
+	}
+	t.After(t.Vary, func() { t.vary(r) })
 }

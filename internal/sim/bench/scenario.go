@@ -37,6 +37,8 @@ type Scenario struct {
 	Start Start
 	// Freeze, if set, is how long each host stops at a time, for a sixth of the time in all.
 	Freeze time.Duration
+	// Vary, if set, is how often each path's rate is drawn again, from a tenth of its own to twice it.
+	Vary time.Duration
 	// Rehash, if set, is when the routes change.
 	Rehash time.Duration
 	// Fault, if set, befalls the path of the first stream at faultAt. The ideal is spared.

@@ -79,6 +79,7 @@ const (
 	forNeighbours
 	forStarts
 	forPulls
+	forRates
 )
 
 func (t *trial) build() {
@@ -179,6 +180,9 @@ func (t *trial) disturb() {
 		for _, h := range slices.Concat(t.senders, t.receivers) {
 			t.AddFreezes(r.Uint64(), h, t.Freeze, 5*t.Freeze)
 		}
+	}
+	if t.Vary > 0 {
+		t.vary(t.random(forRates, 0))
 	}
 	if t.Rehash > 0 {
 		t.After(t.Rehash, t.Net.Rehash)

@@ -1,0 +1,46 @@
+# Windows and repair for transfers inside UDP
+
+## The problem
+
+On 8 × 50 Mbit/s at 40 ms with 0.5% loss, eight TCP transfers got 267 to 300 Mbit/s. The same in VXLAN got 33 to 35, and eight of QUIC 42 to 48, because only TCP began a stream.
+Beside that, a UDP flow that overran its path was blamed on the path. Its lane moved several times a second, trampled the transfers, and raised the calls' p99 to over 100 ms.
+
+## Which flows
+
+| Option | For | Against |
+|---|---|---|
+| Every heavy UDP flow | One condition | A desktop's video is heavy too. Each loss would hold its later frames up for a round trip, and it would wait for a window |
+| A list of ports | Exact | Needs set-up, and QUIC and VXLAN run on many |
+| **Flows that carry a transport which repairs its own losses** | To those, late is no worse than lost. No set-up | Encrypted tunnels such as WireGuard, and other bulk protocols, get nothing |
+
+`packet.Carried` knows TCP inside VXLAN or Geneve by its headers, and QUIC by a handshake's version. If that was missed, 160 first bytes in a row must look like protected short headers.
+QUIC may carry a desktop, and VXLAN on fixed ports anything, so these streams have a deadline. One that has not advanced for 50 ms and three round trips is given up, and the flow goes on in a new one.
+A stream's records could always hold any packet, so the wire and the receiver are unchanged.
+
+## Results
+
+Real daemons on four cores of a busy VM, in Mbit/s of 365. Each figure is one run.
+
+| | VXLAN | QUIC |
+|---|---|---|
+| Before | 33 to 35 | 42 to 48 |
+| Streams, with QUIC known by its short headers | 272, 336 | 175, 214 |
+| QUIC known by its handshake too | | 176, 215, 202, 297 |
+| No ECN mark for QUIC until the path is saturated | | 283, 306, 278, 256 |
+
+**Wrong guess.** That QUIC was cut by a loss before it was recognised. It uses ECN, and the sender's queue marked it while the window was still growing, as it would TCP. quic-go's Reno then regains one packet in a round trip.
+
+## A flow that overruns its path
+
+`simbench rough/overrun` has seven transfers and calls beside a flow of twice one path's rate. Medians of 4 seeds:
+
+| | % of the ideal | Moves | Calls' p90, ms |
+|---|---|---|---|
+| Before, with no calls | 65 | 122 | |
+| A lane with no window, whose path has a queue, is not moved for loss | 76 | 41 | 29 |
+| Nor for its long probes, which a full queue drops first | 101 | 7 | 15 |
+
+On real daemons the transfers got 160 and 160 Mbit/s of 160, against 149 and 133, and the calls' p99 was 32 and 124 ms, against 122 and 103. The run with 124 was not traced.
+
+**Neither was kept.** They take `RTT.Queued` for proof of the flow's own queue, and jitter or a longer route gives that too. Slow flows then stayed on lossy paths in 43 faults of 60, and narrow paths were not left.
+They are `experiments/windows/excuse-own-overrun.patch`. The proof must come from the flow's rate: it is an overrun only if what arrives stays level while what is sent varies, or if a move has changed nothing.
