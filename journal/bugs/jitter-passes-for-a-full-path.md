@@ -21,4 +21,6 @@ In the simulation, at default settings, one transfer on a path of 50 Mbit/s with
 None separates the two. From 3 ms the window takes such jitter for a queue too.
 An idea that was not built is to compare with the delay of the same path while nothing is sent on it.
 
-**Test.** `TestALossyPathWithJitterIsNotFull` is an expected failure.
+**Fix, in part.** A lane whose window has [proved its path's own loss](../loss-by-trial.md) does not show as full. Until then it still can, as when TCP is too slow to fill the window, or with windows off.
+
+**Test.** `TestALossyPathWithJitterIsNotFull` is an expected failure, now in one seed of three.
