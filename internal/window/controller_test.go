@@ -2,6 +2,7 @@ package window_test
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/mono"
 	"laneway/internal/sim/bottleneck"
 	"laneway/internal/window"
@@ -63,6 +65,16 @@ func TestAPathsOwnLossIsIgnored(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLegsShareALossyLinkEvenly(t *testing.T) {
+	t.Parallel()
+	c := bottleneck.Case{Link: bottleneck.Link{Mbit: 200, RTT: 20 * time.Millisecond, Queue: 20 * time.Millisecond, Loss: 0.05}, Ours: 8}
+	var symptom error
+	if o := mean(&c); o.Least < 50 {
+		symptom = fmt.Errorf("the slowest leg gets %.0f%% of its share", o.Least)
+	}
+	knownbug.Always(t, "late-prover-starves-on-a-lossy-link", symptom)
 }
 
 // No one leg's rate changes what a crowd loses. Legs that took that loss for the path's lost up to half, and left TCP a seventh of its share.
