@@ -2,7 +2,7 @@
 
 **Problem.** [A busy server](busy-server.md) has no streams from 128 busy peers, so across a lossy WAN it gains nothing from windows. On full paths it also still spends much on control.
 
-**State.** The causes below are traced. Changes for the first three are in `experiments/crowd-streams/bursts-and-shared-loss.patch`, against eab52318, and **not in the product**.
+**State.** [Trains](trains.md) have since kept streams on in any crowd. The causes below are traced. Changes for the first three are in `experiments/crowd-streams/bursts-and-shared-loss.patch`, against eab52318, and **not in the product**.
 They gained in simulation, showed no gain with real daemons, and were not fully tested. [Later work](busy-server-timed.md) found the shared loss harmful, and restored two of the tests below.
 
 The simulated figures are of one seed, for 3 s after 2 s. Each client pulls Pareto files of at least 1 MB, over 8 paths. A send is one GSO batch.

@@ -28,6 +28,37 @@ The last change cut a render host's writes from 2.5 a train to 1.4, and the file
 
 180 clients at 150 ms and 2% loss get 276 Mbit/s of a path of 300, and 100 clients 260 (one run each). e3a2b90a had 39% of the limit.
 
+## At 900 hosts
+
+`lanelab night` on a quiet 32-vCPU EPYC, with profiling on, three seeds in turn. Both builds have trunks. The second adds whole writes, small read buffers and shared ticks.
+
+| | Scenes | Frames | CPU-s a Gbit in scenes: filer; render | In frames | Datagrams for each segment, in scenes |
+|---|---|---|---|---|---|
+| Before | 1.40, 1.32, 1.26 | 1.41, 1.31, 1.35 | 2.1 to 2.2; 4.3 to 4.8 | 2.4 to 2.6; 5.1 to 5.4 | 1.38 to 1.40 |
+| After | 1.24, 1.33, 1.32 | 1.36, 1.38, 1.33 | 2.1 to 2.2; 4.3 to 4.5 | 2.3 to 2.5; 5.1 to 5.3 | 1.35 to 1.38 |
+
+**Those three changes gained nothing that can be told from noise, and the targets of 1.0 and 3 are missed.** The render hosts' cores are still 92 to 97% busy.
+Whole trains would cost under 1.2 datagrams a segment, so we infer that they average about half their length. That was not counted, and is the next thing to trace.
+
+| Share of the daemon's CPU, % | Filer, scenes | Filer, frames | Render hosts, scenes |
+|---|---|---|---|
+| Sends | 14 | 25 | 14 |
+| Writes to the device, inside which TCP runs | 18 | 16 | 9 |
+| Reads of the device, with firewall and copy. TCP yields 3 kB at a time | 17 | 7 | 3 |
+| Reads of sockets | 3 | 7 | 9 |
+| Control | 8 | 14 | 10 |
+| Go's scheduler | 2 | 2 | 11 |
+| Readings of the host's load; checks of its routes | | | 7; 4 |
+
+| Tried, and not adopted | Result |
+|---|---|
+| Hold a short train while the last is in flight, as Nagle does (`experiments/trains/hold-short-trains.patch`) | With 148 hosts on four full cores it seemed to gain in two pairs of three, whose builds also differed in the trunk's code. In three clean pairs, scenes took 1.44, 1.41 and 1.28 for 1.36, 1.54 and 1.22, and render hosts 3.3 to 3.5 for 3.1. Not run at 900 hosts |
+| Read a light host's load every 15 s | Not timed. `status` would be that late to name a full slow link |
+
+One pair is about as fast as before. On four shared cores, three seeds in turn, `single` gave 9.0 to 9.3 Gbit/s against 8.3 to 9.2, and `unshaped8` 10.8 to 12.6 against 11.4 to 12.8.
+
+A crowd on a LAN, which crossed plain before, pays for repair: `busy/100/open` gave 4.3 and 4.7 Gbit for each CPU-second against 4.8 and 5.0, and took 23 MB more (two seeds, on four shared cores).
+
 ## A leg's rate
 
 The pacer is for legs that no trunk's budget covers: a small crowd, uploads to an older hub, or peers that are each in another place.
@@ -69,11 +100,15 @@ A render host's cost is its wake-ups. At first it had 524 context switches a sec
 |---|---|---|
 | The runtime's monitor. An ordinary system call, or a call to C, wakes it, and it then sleeps 20 µs at a time while any worker holds a P | 243 sleeps | Now 25. The calls beside a send are raw, and a host that mostly sleeps uses Go's cipher for under 64 kB |
 | A datagram at a time | | An idle worker waits for the datagram that asks, for about as long as earlier trains took. A hub leaves the socket for 2.4 ms, and joins trains that came interleaved |
-| Probes. One lost train is most of a slow lane's recent data, so each overflow began a loss test | 2,500 from the filer | 700, by waiting for a second and third lossy report |
+| Probes. One lost train is most of a slow lane's recent data, so each overflow began a loss test | 2,500 from the filer | 700, by waiting for a third lossy report. See below for its price |
 | Ticks, reports and summaries | 12 for each tunnel | A longer interval for transfers, and shared ticks |
 | A collection as transfers begin, set off by the workers' read buffers | A sixth of the first second | They start small |
 
 What is left of a train is two threads' wake-ups in Go's poller, one wait, a write and two sends: its Ack, and TCP's. The prototype puts both in one datagram, and has one thread and no control.
+
+**The wait for a third lossy report has a price.** On 6 seeds of 60, `TestBusyServersClientsLeaveFaultyPaths/lossy` finds a transfer still on a path that loses 30% after 3 s. In the two that were read, on an earlier build, it was repaired, and had stalled for under 0.3 s.
+We guess that the others have by then filled the sound paths, so that no spare proves better. With the second report it is 1 of 60 (`experiments/trains/second-lossy-report.patch`), and with no wait 0 of 24.
+That patch should be adopted. Its probes have not been counted, and it has not been run on real daemons.
 
 ## Pings beside 128 transfers
 
