@@ -19,8 +19,8 @@ const (
 	reasonCrowded = "crowded path"
 	// A lane moves moveRate times a second, for each factor of e by which its weight is below e to the power of -moveBelow.
 	moveRate, moveBelow = 5, 0.2
-	// One of a middling weight moves exploreRate times a second, as no weight shows a path that nobody uses.
-	exploreRate = 0.1
+	// Any whose weight is below 1 moves at least exploreRate times a second, as no weight shows a path that nobody uses.
+	exploreRate = 0.3
 	// moveChoices paths are probed for one move.
 	moveChoices = 4
 )
@@ -87,7 +87,7 @@ func (w *trunkWatch) balance(now mono.Time) {
 }
 
 func movesPerSecond(weight float64) float64 {
-	if math.Log(weight) > moveBelow {
+	if weight >= 1 {
 		return 0
 	}
 	return max(moveRate*(-math.Log(weight)-moveBelow), exploreRate)

@@ -51,11 +51,11 @@ func TestNoDipAsTransfersBecomeACrowd(t *testing.T) {
 			}
 		}
 		s.Logf("%.0f%%", 100*least)
-		s.want(least > 0.5, "the paths carried %.0f%% of their rate at the least", 100*least)
+		s.want(least > 0.6, "the paths carried %.0f%% of their rate at the least", 100*least)
 	})
 }
 
-// The client's CPU allows it about 100 kB/s. On one seed no lane begins on one of the paths.
+// With no budget the slow client gets about 100 kB/s. On one seed no lane begins on one of the paths.
 func TestSlowClientNeitherStarvesNorSlowsItsCrowd(t *testing.T) {
 	eitherWay(t, func(s scene, transfer func(hub, client *sim.Host) []*sim.Transfer) {
 		const rate, clients = 200e6, 20
@@ -68,6 +68,6 @@ func TestSlowClientNeitherStarvesNorSlowsItsCrowd(t *testing.T) {
 		s.run(3 * second)
 		each, sum := s.pulled(all, 2*second)
 		s.Logf("%.0f kB/s, %.0f%%", each[0]/2e3, 100*sum*4/rate)
-		s.want(each[0]/2 > 75e3 && sum*8/2 > 0.85*rate, "the slow client gets %.0f bytes a second, and all get %.0f bit/s", each[0]/2, sum*8/2)
+		s.want(each[0]/2 > 100e3 && sum*8/2 > 0.85*rate, "the slow client gets %.0f bytes a second, and all get %.0f bit/s", each[0]/2, sum*8/2)
 	})
 }

@@ -136,7 +136,7 @@ func (t *Table[T]) Settle(turn Turn[T], sent, waiting int, now mono.Time) {
 // pay charges what has been sent to the trunk, and puts c's next turn off by what that is of its share.
 func (c *Claim[T]) pay(tr *trunk[T], sent int, now mono.Time) {
 	tr.charge(sent, now)
-	cost := float64(sent*max(1, c.Peer.out.connections)) / float64(max(1, c.connections)) / c.Weight()
+	cost := float64(sent*max(1, c.Peer.out.waiting)) / c.Weight()
 	c.moveTo(min(max(c.place, tr.turns.reached)+cost, tr.turns.reached+max(float64(sent), tr.out.budget.share*longestWait.Seconds())))
 }
 
