@@ -70,7 +70,7 @@ The target of 70% is missed. One repair still doubles TCP's round trip, and only
 
 `rough/rates` draws each of 8 paths from 5 to 100 Mbit/s. One leg alone gets 90% of such a link in the model. Eight CUBIC transfers get 65% of the paths, which is 94% of what they get when each is put on its own with no tunnel. BBR gets 74% of that ideal.
 The scheduler moves a lane off each path that has turned slow, about 90 times in 14 s, so a path that turns fast is often empty. That is the main loss, and it is not the window's.
-Letting TCP keep a queue for the leg's peak rate gave CUBIC 3 points, and a four times longer wait one more. Neither was kept.
+On real daemons one run got 189 of 346 Mbit/s, which is no gain. Letting TCP keep a queue for the leg's peak rate gave CUBIC 3 points, and a four times longer wait one more. Neither was kept.
 
 ## On real daemons
 
@@ -82,6 +82,8 @@ Four cores of a busy VM, with no time stolen, and 8 × 50 Mbit/s. Each figure is
 | The same, with copies | 330 | | 304, 307 | |
 | The same with BBR | 330 | 41 to 82, likewise | 282, 272, 267 | 270, 184, 230 |
 | 5% at 80 ms: CUBIC; BBR | 348 | | 300, 247; **114**, 295 | BBR: 231, 261 |
+
+As it landed, in turn with e3a2b90a, 10% loss with CUBIC gave 235 and 286, against 30 and 23.
 
 ## What is left
 

@@ -27,6 +27,7 @@ Real daemons on four cores of a busy VM, in Mbit/s of 365. Each figure is one ru
 | Streams, with QUIC known by its short headers | 272, 336 | 175, 214 |
 | QUIC known by its handshake too | | 176, 215, 202, 297 |
 | No ECN mark for QUIC until the path is saturated | | 283, 306, 278, 256 |
+| As it landed, in runs of 6 s where the row above had 8 | 304, 246, 327 | 251, 248, 224 |
 
 **Wrong guess.** That QUIC was cut by a loss before it was recognised. It uses ECN, and the sender's queue marked it while the window was still growing, as it would TCP. quic-go's Reno then regains one packet in a round trip.
 
