@@ -45,8 +45,13 @@ What each change gained, with every connection blackholed and then the relay upg
 
 [On starved cores it can still take over 3 s](bugs/tcp-carrier-on-starved-cores.md). A limit of 0.4 s was considered and not tried: a relay that pauses for that long would have all its hosts make new TLS connections at once.
 
+## Result
+
+[The figures](../docs/performance.md#with-no-tun-device-or-no-udp) have TCP at 52% of the UDP relay unshaped, and 58% at 40 ms. The worst run of one beside the best of the other gives 41% and 54%. The first reply comes 0.35 to 0.67 s after a start.
+Uploads were timed once, on an earlier build: 44% unshaped, which misses the target, and 53% at 40 ms. Calls beside the bulk took 42 to 64 ms on a path of 40, as by UDP. The cores lost under 0.1% to the hypervisor.
+
 ## Not done
 
-- The outer connections have the system's congestion control. With CUBIC and 0.1% loss they carry a sixth of what UDP does, and repair cannot help.
+- The outer connections have the system's congestion control. With CUBIC and 0.1% loss they carry a fifth of what UDP does, and repair cannot help.
 - The simulation has no TCP carrier, and the recorded chaos no such hosts. Its tests are on real daemons.
 - No real web proxy or load balancer was run. The test's proxy is a few lines of Go.

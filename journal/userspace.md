@@ -50,6 +50,18 @@ Mbit/s for 8 transfers, each run in turn, on four vCPUs of a machine whose other
 With TUN devices, one run each: 1,492, 1,000, 143 and 1,866. Reno beats CUBIC wherever there is loss, and costs 20 MB more. Turning RACK off is not clearly better, and gives up the tail-loss probe that calls need, so it stays on.
 gVisor has no way to plug in another controller. The root cause is the loss that a flow sees before repair covers it.
 
+## Result, and the cost to others
+
+[The figures](../docs/performance.md#with-no-tun-device-or-no-udp) meet all three targets: 63% of the TUN's rate, 151 MB, and 90% of the lossy paths (88% in the worst run).
+
+| Static and stripped, before and after the commit that added it | Before | After |
+|---|---|---|
+| The program, MB | 36.6 | 40.7 |
+| An idle lighthouse with a TUN device, resident MB, three runs in turn | 29.9–30.2 | 33.9–35.1 |
+| Of that, memory of its own and not the program's file | 5.9–6.2 | 5.9–6.6 |
+
+So a host that does not use it pays for 4 MB of shared, clean pages, and next to no heap.
+
 ## Not done
 
 - gVisor has no limit on all its connections' memory together, as `tcp_mem` is. The bounds are for each connection and each listener.
