@@ -59,3 +59,5 @@ So one seed's storms are a weak net. Most of these need three faults in the righ
 It fixes what is drawn: the faults, their victims and the gaps between them. Keys, the product's own jitter and the order of goroutines are new in each run, and a storm begins when the last check has ended.
 In four runs of one seed, three had the same 185 starts and faults in the same order, and one had 182. Their times differed, and 141 to 143 commands succeeded. So a failure prints its whole diary, and may need several runs to show again.
 A seed takes about 5 s of CPU, and 15 times that under the race detector.
+
+On the final code, 90 storms of fresh seeds passed, and so did nine runs of the CI's set.
