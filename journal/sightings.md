@@ -2,6 +2,7 @@
 
 None is traced. Unless a line says otherwise, it was seen once or twice, and nobody has tried again. The testers were models.
 
+- In the simulation, a crowd [yields too much to plain TCP on its trunk](trunks.md#where-it-is-worse-than-before), on every seed: beside 16 long transfers its jobs take up to 1.8 times as long as before trains.
 - After failover to a path that is 30 times slower, TCP [can, rarely, stall for over 2 s](slower-failover.md#what-is-left).
 - In the simulation, waves of dead paths [stalled busy hosts for 3.9 s](bugs/waves-on-busy-hosts.md), once in 1,700 seeds. It has not shown in 2,400 since.
 - After a Nebula relay restarted, [one pair of twelve lost 3.3 s](bugs/restarted-nebula-relay-stays-shut.md).

@@ -20,7 +20,61 @@ By default it is one trunk of 8 x 100 Mbit/s at 20 ms, with queues of 20 ms and 
 | stalls | Jobs in which a connection waited 3 s for a byte |
 | control, sends, moves | Control datagrams a second, and the filers' GSO batches and changes of path |
 
-FINAL
+These are seeds 701 to 703 of a3211c77, on which nothing was tuned. Times are those of the last job, over the limit. The two [last corrections](#wrong-guesses) came afterwards.
+
+| | Scenes | Drop % | Frames | Drop % | Calls, p99 ms | Control a second, in scenes |
+|---|---|---|---|---|---|---|
+| No tunnel | 1.15–1.19 | 6.0–6.2 | 1.16–1.30 | 5.4 | 298–544 | |
+| Before trains | 1.16–1.27 | 7.6–8.6 | 1.21–1.29 | 6.4–6.5 | 301–395 | 20,700–26,400 |
+| Trains alone | 1.20–1.25 | 2.5–3.6 | 1.31–1.55 | 2.6–2.8 | 20 | 5,200–9,000 |
+| **With budgets** | 1.12–1.18 | 0.8–1.0 | 1.14–1.15 | 3.2–4.0 | 19–20 | 4,100–4,700 |
+| The trunk of 2 ms | 1.12–1.19 | 1.1–1.3 | 1.12–1.15 | 4.3–5.2 | 19–20 | 3,900–4,000 |
+| A path dies | 1.13–1.20 | 0.8–0.9 | 1.11–1.14 | 2.8–3.4 | 19–21 | 4,100–5,200 |
+| Three filers | 1.13–1.17 | 1.2–1.7 | 1.13 | 2.4–4.7 | 20–22 | 6,800–7,000 |
+| Rates up to 4 times apart | 1.16–1.18 | 0.9–1.1 | 1.17–1.25 | 3.5–3.9 | 20 | 4,300–4,900 |
+| Paths up to 5 ms longer | 1.15–1.19 | 0.7–1.1 | 1.15–1.16 | 2.8–3.1 | 23–28 | 4,800–5,000 |
+| One connection a host | 1.13–1.34 | 0.7–1.2 | 1.13–1.15 | 1.1–1.9 | 19–20 | 2,700–2,900 |
+| Hosts stop for 10 ms | 1.23–1.26 | 0.7 | 1.13–1.17 | 3.5–4.2 | 24–33 | 3,900–4,400 |
+| Hosts wait 30 ms for a core | 1.17–1.27 | 0.9–1.2 | 1.20–1.21 | 3.9–4.1 | 74–80 | 4,200–4,400 |
+| 20 hosts | 1.18–1.34 | 1.2–1.7 | 1.24–1.41 | 0.7–1.9 | 19–20 | 2,700–3,700 |
+| Queues of 2 ms | 1.37–1.42 | 4.8–5.7 | 1.39–1.41 | 7.5–8.3 | 4–261 | 6,200–11,000 |
+| Half are Nebulas | 1.25–1.30 | 4.4–4.6 | 1.43–1.58 | 4.4–4.5 | 248–288 | 16,300–20,400 |
+
+With budgets on a tidy trunk, 90% of the jobs are done by 1.00 to 1.08, and no job stalls. The drops in frames are mostly first flights, which leave before any grant.
+The three filers' jobs differ by a factor of 1.1 to 1.3. Nebulas' scenes get about 3 times the others' rate. The caches have too few hosts for a budget, and take 2.5 without `lanes.stripe`.
+
+### Where it is worse than before
+
+**Beside long plain TCP transfers on the same trunk, a crowd gets less than its share, and less than it did before trains.** The same seeds:
+
+| | Scenes | Frames | The rivals' Mbit/s, of 800 |
+|---|---|---|---|
+| 16 CUBIC rivals, no tunnel | 1.28–1.57 | 1.26–1.47 | 41–79 |
+| Before trains | 1.27–1.33 | 1.44–1.53 | 40–72 |
+| Trains alone | 1.58–1.67 | 1.77–1.92 | 151–198 |
+| With budgets | 1.62–2.29 | 1.79–2.41 | 217–388 |
+| 300 rivals, no tunnel | 3.6–4.4 | 2.9–5.5 | 293–340 |
+| With budgets | 6.5–8.3 | 5.7–6.8 | 485–558 |
+
+Beside 300, up to 287 jobs stall for 3 s, against 126 with no tunnel, and lanes move 17,000 to 20,000 times in the scenes to no purpose.
+A stiffer pull on the weights while the mean queue is long (10 times its excess over 7.5 ms) made no clear difference beside 16: 1.71 to 2.31, and 1.37 to 2.56.
+The next things to try are a push whenever some legs keep meeting a full queue, and no moves while the trunk is contested. `--rivals 16 --first-seed 701` shows it in a minute.
+
+## Real daemons
+
+On a quiet 32-vCPU VM, three fresh seeds each, in turn. [The night](night.md) has the full size.
+
+| | Trains alone | With budgets |
+|---|---|---|
+| `busy/100/shaped`, Gbit/s | 1.70, 1.63, 1.83 | 1.87, 1.87, 1.88 |
+| Its Gbit for each CPU-second | 0.94, 0.97, 1.00 | 1.24, 1.13, 1.19 |
+| `busy/300/open`, Gbit/s | 2.95, 4.33, 4.85 | 4.64, 4.69, 4.39 |
+| 900 hosts, scenes | 1.45, 1.52, 1.46 | 1.27, 1.39, 1.52 |
+| Their drops, % | 2.6–3.4 | 0.5–1.0 |
+| 900 hosts, frames | 1.68, 1.38, 1.50 | 1.37, 1.46, 1.41 |
+| Their drops, % | 4.0–5.5 | 1.6–4.2 |
+
+The `busy` trials lasted 4 s, with Go's cipher. The nights ran an early form of the budget, in a lab that starved its own traffic process. The render hosts' cores were 85 to 96% busy in both.
 
 ## Each part alone
 
@@ -56,7 +110,7 @@ Nothing is negotiated: e3a2b90a ignores what follows an Ack's ranges, and only a
 
 ## Beside TCP: four designs
 
-Against 16 CUBIC connections, plain TCP's crowd keeps about 92% of the trunk. The figures are ours, in scenes, until half of the jobs are done.
+Against 16 CUBIC connections, plain TCP's crowd keeps about 92% of the trunk. The figures are ours, in scenes, until half of the jobs are done, on the seeds that the designs were tuned on. [Fresh ones](#where-it-is-worse-than-before) gave the last design 61 to 71%.
 
 | Design | Our share | Alone |
 |---|---|---|
@@ -82,10 +136,14 @@ That needs no learning, and 2% of random loss did not lower the rate.
 - **That senders' weights have a mean of 1.** Moves reset the low ones, so a crowd sent 1.3 times its grants, and the floor kept the queue full. The hub now measures what its grants yield.
 - **That the round trip ends when an Ack is read.** A sender that waits 100 ms for a core then showed a queue of 50 ms, and frames used 58% of the trunk. It ends at the kernel's stamp.
 - **That a new stream's first 24 KiB may pass the turns.** A crowd's are 28 MB, and the budget then paid that debt for a second.
+- **That weights find every path.** One that no lane begins on shows in no weight, and a crowd of 20 left one of four empty for 4 s. So a lane whose weight is below 1 moves at least once in 3 s.
+- **That the emptiest path is the best.** A path that loses 30% is the emptiest once everyone has left it, and passes one proof in a hundred. No lane moves for speed for 10 s after any tunnel has found a faulty path. A false fault would stop the moves too, which may be why a few nights had almost none.
+- **That any lane may explore.** One that was alone on its path landed on a taken one, and 30 transfers used 25 to 27 of 32 paths. With only the light ones, they use 28 or 29. Eight choices in place of four gave 29 or 30, for twice the probes. This was one of the last corrections.
+- **That a host's share should be split by connection.** Its legs paid by a ratio of two noisy counts, and 32 connections got 0.49 to 0.72 of what one did. Split by waiting leg, which was the other correction, they get 0.73 to 0.82.
 - An apparent bias of 2 ms was the simulation's: `Host.ControlTime` puts the host's clock ahead while probes leave.
 
 ## Not built
 
 - **Which legs share a path.** Clustering legs by their samples would allow a rate for each path, an empty queue at 99% of use, and one failover for all the legs of a dead path. Each sample tells about one bit, and a balanced trunk hides the signal. Today each tunnel finds a dead path itself, in time.
-- **Nebula's transfers in the turns.** They are outside the budget, so they count as rivals, and get about twice the share of the others. `single.Pacer` has a queue that could take a rate from the trunk, but it holds sealed datagrams, and would need feedback.
+- **Nebula's transfers in the turns.** They are outside the budget, so they count as rivals, and get 1.5 to 3.5 times the share of the others. `single.Pacer` has a queue that could take a rate from the trunk, but it holds sealed datagrams, and would need feedback.
 - **Weights by class** fit in `Claim.pay` and in the grant's rate.
