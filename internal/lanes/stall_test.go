@@ -35,7 +35,7 @@ func (s scene) stall(span time.Duration) error {
 	s.Helper()
 	s.start()
 	s.w.Run(second)
-	s.steady(s.a, s.b, 8, ms)
+	flows := s.steady(s.a, s.b, 8, ms)
 	s.w.Run(2*second + time.Duration(s.w.Rand.Int64N(int64(path.ReportInterval))))
 	port := s.status().Lanes[0].LocalPort
 	s.holdUp(span, func(from uint16) bool { return from == port })
@@ -43,8 +43,16 @@ func (s scene) stall(span time.Duration) error {
 		s.Errorf("the lane did not leave its path: %+v", s.status().Moves)
 	}
 	s.w.Run(second)
-	if late := s.b.PlaneStats().Drops[plane.DropLate]; late > 0 {
-		return fmt.Errorf("%d datagrams were late", late)
+	return s.lateOrLost(flows)
+}
+
+func (s scene) lateOrLost(flows []*sim.Flow) error {
+	lost := 0
+	for _, f := range flows {
+		lost += f.Skipped()
+	}
+	if late := s.b.PlaneStats().Drops[plane.DropLate]; late > 0 || lost > 0 {
+		return fmt.Errorf("%d datagrams were late, and %d lost", late, lost)
 	}
 	return nil
 }
@@ -73,7 +81,7 @@ func TestPathThatStallsAsItIsLeftByChoiceLosesNothing(t *testing.T) {
 		s.a.RekeyPackets = 3000
 		s.start()
 		s.w.Run(second)
-		s.steady(s.a, s.b, 8, ms)
+		flows := s.steady(s.a, s.b, 8, ms)
 		s.w.Run(2 * second)
 		latest, stalled, passing := map[wire.Index]uint16{}, 0, false
 		pass := func(d sim.Datagram) {
@@ -98,8 +106,8 @@ func TestPathThatStallsAsItIsLeftByChoiceLosesNothing(t *testing.T) {
 			return false
 		}
 		s.w.Run(6 * second)
-		if late := s.b.PlaneStats().Drops[plane.DropLate]; late > 0 || stalled < 8 {
-			s.Errorf("%d datagrams were late, of %d that stalled", late, stalled)
+		if err := s.lateOrLost(flows); err != nil || stalled < 8 {
+			s.Errorf("of %d that stalled: %v", stalled, err)
 		}
 	})
 }
