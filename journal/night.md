@@ -1,11 +1,56 @@
 # The night: where the time goes
 
-**At e3a2b90a a farm's night takes 1.9 to 2.0 times its limit, and plain TCP 1.5 to 1.9.** In both crowded phases the tunnel is the slower, because its daemons fill the render hosts' cores.
+**A farm's night takes 1.62 to 1.67 times its limit, where e3a2b90a takes 1.78 or more.** The gain is in frames. The render hosts' shared cores are still nearly full, and caches wait for one path.
 
 Every earlier headline was of one pair, on links that pass super-packets whole. `lanelab night` runs 900 real daemons on links that carry datagrams one by one. [The lab's page](../docs/lab.md#night) defines the job and each row.
 The limit is the busiest trunk's bytes over its rate, at 1,440 bytes of payload in 1,500. No disk is involved.
 
-## e3a2b90a
+## With trains and trunk budgets
+
+a3211c77 against e3a2b90a, on a 32-vCPU Zen 3 VM with Linux 6.18 and the release's cipher. They took turns on the fresh seeds 25155 to 25157. Times are in seconds, and cells are the range of the three.
+Neighbours stole up to 30% of some cores in e3a2b90a's first run, which is in brackets where it lies outside the other two. Every other run lost 5% or less.
+
+| a3211c77 | Start | Scenes | Frames | Caches |
+|---|---|---|---|---|
+| The limit | | 12.3–12.8 | 5.9–6.1 | 6.0 |
+| Half of the hosts are done | 3.8–4.5 | 8.2–8.3 | 5.2–5.5 | 12.4–13.2 |
+| 90% | 5.0–6.0 | 12.7–12.8 | 6.9–7.2 | 16.5–17.6 |
+| The last | 5.3–6.3 | 15.1–16.1 | 7.6–8.2 | 16.5–17.6 |
+| The first 90% of hosts, % of their time: computing | 2 | 2 | 2 | 37–40 |
+| Waiting for a core | 15–16 | 96–98 | 98 | 15–21 |
+| For the trunk, a window or the peer | 82–84 | 0–2 | 0 | 39–48 |
+| Why the last tenth were last | | 87 of 90 or more awaited a core | All did | One large file |
+| The busiest trunk: idle until its 90% | | 1.5–2.0 | 1.1–1.5 | 10.3–11.3 |
+| Idle after that | | 0.6 | 0.2–0.4 | 0 |
+| Carrying headers, probes and repeats | | 0.6–0.7 | 0.3 | 0.2–0.3 |
+| Cores, % busy: the busiest filer's; the render hosts' | 19–24; 94–95 | 68–73; 92–93 | 78–81; 95 | 44–46; 27–28 |
+
+| | Scenes: e3a2b90a | a3211c77 | Frames: e3a2b90a | a3211c77 |
+|---|---|---|---|---|
+| **Times the limit** | 1.19–1.21 (1.33) | 1.22–1.25 | 1.72–1.88 (3.34) | **1.29–1.35** |
+| Dropping, % | 7.3–8.5 (13.2) | 0.8–1.0 | 2.6–3.2 (3.6) | 1.3–2.1 |
+| TCP resends, % | 9.4–10.3 (14.0) | 0.5–0.7 | 8.1–9.1 (9.3) | 0.5 |
+| Calls, ms over the round trip: median | 35–37 | 17–18 | 34–38 (40) | 17–20 |
+| The slowest 1% | 645–747 (1,566) | 613–686 | 730–864 (1,349) | 681–836 |
+| Jobs that stalled, of 1,788 | 6–11 (159) | 19–29 | 18–20 (35) | 0–1 |
+| CPU-seconds a Gbit: the busiest filer | 2.0–2.1 | 2.0–2.1 | 3.4–3.5 (3.3) | 2.3–2.4 |
+| Render hosts | 4.7–4.8 (5.2) | 4.2 | 6.7 (8.4) | 4.8–5.0 |
+
+| Times the limit | Scenes | Frames | Caches | The night |
+|---|---|---|---|---|
+| e3a2b90a | 1.19–1.21 (1.33) | 1.72–1.88 (3.34) | 2.89–3.14 (2.71) | 1.78–1.80 (2.16) |
+| a3211c77 | 1.22–1.25 | 1.29–1.35 | 2.75–2.93 | 1.62–1.67 |
+| With `lanes.stripe` | 1.24–1.27 | 1.29–1.36 | 1.87–2.06 | 1.42–1.47 |
+| a3211c77 in the earlier rig, on the first seed | 1.18 | 1.61 | 2.67 | 1.65 |
+
+- **Scenes gained no time**, though the trunk drops a ninth as much. A few more jobs stall than before.
+- **The slowest calls are as slow as ever**, and it is not the lab's traffic: on loopback they took 15 ms or less. The daemons' wait for a core is the likely cause, and was not traced.
+- **Striped caches seem to have got worse.** Their trunk drops 6 to 8%, and is idle half of the time. One run at 15f738e4 had 1.43 and 0.9%, with the traffic at nice 0. This was not traced either.
+- **The earlier rig agrees on the whole night, and not on frames**, where it dropped 17.5%. It still starves its traffic, as [the lab did](#the-stalls-were-the-labs).
+
+## The first table, of e3a2b90a
+
+**Its stalls and slowest calls are mostly [the lab's own](#the-stalls-were-the-labs), and its times are too long.** The table above has that build again.
 
 A quiet 32-vCPU Zen 3 VM on Linux 6.18, with the release's cipher. Seeds 1466 to 1468 were fresh, and the subjects took turns on each. Times are in seconds. A single figure is of seed 1467, the best night of the three, and a range is of all.
 
@@ -61,7 +106,7 @@ No byte was wrong, and no promise broken, in any run.
 ### What it shows
 
 - **The machines are busy, so each needs less to do.** A render host's daemon computes for 2% of the time. But 894 share 14 cores, so it nearly always has a thread waiting. At the limit those cores allow under 4 CPU-seconds a Gbit, with the kernel's receiving and the applications.
-- **Drops do not make the tail.** Plain TCP loses as much on the same trunk, and has no stalls and calls within 135 ms. We had guessed that a full queue alone sent calls to TCP's timer. The slow calls and stalls come with the full cores.
+- **Drops do not make the tail.** Plain TCP loses as much on the same trunk, and has no stalls and calls within 135 ms. We had guessed that a full queue alone sent calls to TCP's timer. We then blamed the daemons, and were mostly wrong again.
 - **The filer is the next wall in frames**, at 85% of four cores while the trunk is 40% idle.
 - **Caches wait for their paths**, with or without a tunnel. Four connections use four of eight, and the largest file alone needs 2.4 times the limit on one. Only striping removes that.
 - **The shared cores belong to the lab.** A real farm's hosts have their own, so these figures are the worst case of a farm whose cores are busy rendering.
