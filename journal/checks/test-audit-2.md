@@ -1,7 +1,7 @@
 # An audit of the tests that changed after e3a2b90a
 
 A fault test's limits, timing, workload and seed may not be loosened, and a wrong test's successor must be as strict. So a model that had written none of the changes read each test
-that was changed or removed from e3a2b90a to fba30ae8 against its predecessor. It also read later edits to the tests that were new, and the changes to the simulator.
+that was changed or removed from e3a2b90a to 7bcb8f0b against its predecessor. It also read later edits to the tests that were new, and the changes to the simulator.
 The judgements come from reading, except where a figure is given. Added cases are not listed, nor edits that only follow a signature, a move or `init`'s new default network. The lab's rebuilt fabric was only skimmed.
 
 ## Loosened, and put back
@@ -13,6 +13,7 @@ The judgements come from reading, except where a figure is given. Added cases ar
 | `TestSlowClientNeitherStarvesNorSlowsItsCrowd` | The slow client's floor went from 100 to 75 kB/s. Three runs of 20 got 62, 77 and 99.8 | 100 kB/s, and the crowd's floor is 85%, where it was 75. All 20 pass, with 154 kB/s or more |
 | `TestNoDipAsTransfersBecomeACrowd` | Its floor went from 60 to 50% | 60%. Seed 4 of the downloads gets 59%, and fails. The other 19 get 65 to 86 |
 | `TestPathsThatWorkAgainAreSoonUsed` | 625216ba let 3 seeds of 21 miss | f7f81f96 fixed a cause, and again requires 95% on each of seeds 1 to 7 |
+| Three stall tests of `internal/lanes` | They counted only late drops, and a lost copy or its straggler had come to count as repeated | cafa5de7 also counts the packets that the flows skip |
 
 ## Weaker, and left so
 
@@ -21,7 +22,6 @@ The judgements come from reading, except where a figure is given. Added cases ar
 | `TestTheDefaultQdiscThatFollowsAShaperIsRemoved` | Its last step is `tc qdisc replace`, and was `add` | It follows a behaviour that was lost: once a shaper has been deleted and the daemon has put `noqueue` back, `add` fails. That is the [recorded cost](../bugs/device-qdisc-sorts-by-dscp.md#a-shaper-copied-the-length-of-0) of a fix, and the changelog has it |
 | `TestALossyPathWithJitterIsNotFull` | Its expected failure is `Sometimes`, and was `Always` | The bug now shows on one seed of three. Nothing requires the other two to stay right |
 | The fleet simulation's `mayLack` | A lighthouse may lack a ban on the word of two hosts | A weaker promise, [by design](../fleet-quorum.md), which the manual states. `TestASiteIsCutOff` requires that one host is not enough, and that the word is not passed on |
-| The three stall tests of `internal/lanes` | They count only late drops, and a lost copy or its straggler now counts as repeated | They could miss a loss. With the flows' own losses counted for this audit, all 15 runs lost nothing |
 | The fleet simulation's pause of the authority | It blocks the readers that go ahead, and no longer the ordinary ones | It follows the authority's loop to its new queue, and the network is still frozen. A request that is already in hand can now go on reading |
 
 ## The feature changed or went
