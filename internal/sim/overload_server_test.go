@@ -79,24 +79,36 @@ func TestBusyServersClientsLeaveFaultyPaths(t *testing.T) {
 		"lossy":  func(l *sim.Link) { l.Loss = 0.3 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			eachSeed(t, func(s scene) {
-				_, transfers := s.busyServer(100)
-				fault(&s.Net.Links[0])
-				fault(&s.Net.Links[1])
-				s.run(promise)
-				var stayed int
-				var stall time.Duration
-				for _, transfer := range transfers {
-					if out, _ := transfer.Links(); out < 2 && s.Net.Links[out].MaxSize == 0 { // packets may be sliced to fit
-						stayed++
-					}
-					stall = max(stall, transfer.Stall())
-				}
-				s.want(stayed == 0 && stall < promise, "%d transfers are still on those paths, and the longest stall was %v", stayed, stall)
-				s.Logf("longest stall %v", stall)
-			})
+			eachSeed(t, func(s scene) { s.check(s.crowdLeavesTwoPaths(fault)) })
 		})
 	}
+}
+
+// A change to path control redraws this seed.
+func TestEveryClientOfABusyServerLeavesALossyPathInTime(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "crowd-leaves-a-lossy-path-late", newScene(t, 24).crowdLeavesTwoPaths(func(l *sim.Link) { l.Loss = 0.3 }))
+}
+
+// crowdLeavesTwoPaths gives two paths a fault, and returns an error unless every transfer has left them in time.
+func (s scene) crowdLeavesTwoPaths(fault func(*sim.Link)) error {
+	_, transfers := s.busyServer(100)
+	fault(&s.Net.Links[0])
+	fault(&s.Net.Links[1])
+	s.run(promise)
+	var stayed int
+	var stall time.Duration
+	for _, transfer := range transfers {
+		if out, _ := transfer.Links(); out < 2 && s.Net.Links[out].MaxSize == 0 { // packets may be sliced to fit
+			stayed++
+		}
+		stall = max(stall, transfer.Stall())
+	}
+	s.Logf("longest stall %v", stall)
+	if stayed > 0 || stall >= promise {
+		return fmt.Errorf("%d transfers are still on those paths, and the longest stall was %v", stayed, stall)
+	}
+	return nil
 }
 
 // pingedServer has peers ping a hub once a second, out of step.
