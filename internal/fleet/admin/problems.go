@@ -94,6 +94,14 @@ func (c *census) hostProblems(h HostStatus, row *store.Host) (found problems) {
 	return found
 }
 
+// skippedSections tells of a host whose program is older than part of the shared rules.
+func (c *census) skippedSections(h *store.Host, r *store.Report) (found problems) {
+	for _, section := range c.rules.Skipped(h.Current.Groups, r.Sections) {
+		found.add("not_applied", warning, "upgrade Laneway there", "Its version does not apply %q of the shared rules.", section)
+	}
+	return found
+}
+
 // deniedGroup tells of a certificate that may be cutting a host off, as nothing sends it another.
 func (c *census) deniedGroup(h *store.Host) (found problems) {
 	for _, issued := range h.Issued {

@@ -153,6 +153,7 @@ func (c *census) describe(h *store.Host) HostStatus {
 	}
 	if s.Online {
 		s.Problems = append(s.Problems, r.Problems...)
+		s.Problems = append(s.Problems, c.skippedSections(h, r)...)
 	}
 	if s.Online && r.SlowClock {
 		(*problems)(&s.Problems).add("clock", failure, "set it, and run an NTP client", "Its clock is slow, so it refuses certificates that have just been signed.")

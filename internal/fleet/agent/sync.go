@@ -155,7 +155,7 @@ func describeOwn(own *policy.Own, barred policy.Holders) *policy.Own {
 }
 
 func (s *State) report(version string) protocol.Sync {
-	return protocol.Sync{Certificate: s.certificate(), Header: s.Policy.Append(nil), Version: version}
+	return protocol.Sync{Certificate: s.certificate(), Header: s.Policy.Append(nil), Version: version, Sections: policy.KnownSections()}
 }
 
 func (s *session) listProblems(ctx context.Context) {

@@ -107,6 +107,7 @@ type Report struct {
 	Fingerprint string             `json:"fingerprint"`
 	Expires     time.Time          `json:"expires"`
 	Problems    []protocol.Problem `json:"problems,omitempty"`
+	Sections    []policy.Section   `json:"sections,omitempty"`
 	Own         *policy.Own        `json:"own,omitempty"`
 }
 
