@@ -17,6 +17,7 @@ import (
 
 	"laneway/internal/lab/night/plan"
 	"laneway/internal/sim/night"
+	"laneway/internal/sim/tcp"
 )
 
 type options struct {
@@ -24,7 +25,7 @@ type options struct {
 	seeds           int
 	mbit, localMbit float64
 	phases          []string
-	verbose         bool
+	verbose, bbr    bool
 	profile         string
 }
 
@@ -61,7 +62,8 @@ func command() *cobra.Command {
 	f.BoolVar(&n.Stripe, "stripe", false, "lanes.stripe")
 	f.BoolVar(&n.NoWindows, "no-windows", false, "turn lanes.windows off")
 	f.BoolVar(&n.Nebulas, "nebulas", false, "every other render host plays Nebula")
-	f.IntVar(&n.Rivals, "rivals", 0, "plain CUBIC transfers on the busiest trunk")
+	f.IntVar(&n.Rivals, "rivals", 0, "plain transfers on the busiest trunk")
+	f.BoolVar(&o.bbr, "bbr", false, "they use BBR, and not CUBIC")
 	f.DurationVar(&n.RivalsFrom, "rivals-from", 0, "when in each phase they begin (default a second before)")
 	f.DurationVar(&n.RivalsUntil, "rivals-until", 0, "when they end (default with the phase)")
 	f.IntVar(&n.Outage.Paths, "dead", 0, "paths of each trunk that die in the first phase")
@@ -81,6 +83,9 @@ func (o *options) run(out io.Writer) error {
 			return fmt.Errorf("the phases are %v, and %q is not one", plan.Bursts(), name)
 		}
 		o.night.Phases = append(o.night.Phases, plan.Phase(name))
+	}
+	if o.bbr {
+		o.night.RivalsUse = tcp.BBR
 	}
 	if o.verbose {
 		o.seeds, o.night.Timeline = 1, out

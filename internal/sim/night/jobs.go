@@ -77,7 +77,7 @@ func (f *farm) addRivals(t plan.Trunk) (rivals []*sim.Transfer) {
 	from, to := f.AddHost("rival"), f.AddHost("rival's peer")
 	from.Site, to.Site, from.Coalesce, to.Coalesce = f.sites[t.From], f.sites[t.To], coalesce, coalesce
 	for range f.Rivals {
-		rivals = append(rivals, f.Connect(from, to, sim.TransferOptions{Route: sim.Route{Direct: true}}))
+		rivals = append(rivals, f.Connect(from, to, sim.TransferOptions{Algorithm: f.RivalsUse, Route: sim.Route{Direct: true}}))
 	}
 	return rivals
 }

@@ -12,6 +12,7 @@ import (
 
 	"laneway/internal/lab/night/plan"
 	"laneway/internal/sim"
+	"laneway/internal/sim/tcp"
 	"laneway/internal/wire"
 )
 
@@ -36,10 +37,12 @@ type Night struct {
 	Stripe, NoWindows bool
 	// Nebulas makes every other render host play Nebula.
 	Nebulas bool
-	// Rivals are endless CUBIC transfers with no tunnel on each phase's busiest trunk. They begin a second before it,
+	// Rivals are endless transfers with no tunnel on each phase's busiest trunk. They begin a second before it,
 	// or RivalsFrom into it, and end RivalsUntil into it if that is set.
 	Rivals                  int
 	RivalsFrom, RivalsUntil time.Duration
+	// RivalsUse is their congestion control, or else CUBIC.
+	RivalsUse tcp.Algorithm
 	// Outage befalls the first phase.
 	Outage plan.Outage
 	// Freeze, if set, is how long each host stops at a time, for a sixth of the time in all.
