@@ -46,6 +46,7 @@ type authority struct {
 	invitations invitations
 	stranded    stranded
 	grants      grants
+	reads       hostReads
 	soundTokens soundTokens
 
 	standing watched[standing]
@@ -73,7 +74,7 @@ func Serve(ctx context.Context, listener net.Listener, o Options) error {
 	a := &authority{
 		Options: o, row: store.Authority{ID: rand.Text(), Addresses: o.Addresses},
 		presence: presence{hosts: map[string]*visitor{}}, witnesses: newWitnesses(), stepping: newTurn(), grants: grants{cost: firstCost, more: make(chan struct{}, 1)},
-		stranded: stranded{turn: newTurn(), stopgaps: map[string]string{}},
+		stranded: stranded{turn: newTurn(), stopgaps: map[string]string{}}, reads: make(hostReads),
 	}
 	away, err := store.Read(ctx, o.Store, absence)
 	if err != nil {
@@ -96,6 +97,9 @@ func Serve(ctx context.Context, listener net.Listener, o Options) error {
 	group.Go(func() error { return a.serveHTTPS(running, listener) })
 	group.Go(func() error { a.follow(running); return nil })
 	group.Go(func() error { a.grantInGroups(running); return nil })
+	for range readGroups {
+		group.Go(func() error { a.readInGroups(running); return nil })
+	}
 	err = group.Wait()
 	a.signOff(context.WithoutCancel(ctx))
 	return err

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -14,6 +15,8 @@ import (
 const (
 	// groupTime bounds the work of one transaction, behind which a revocation may wait. maxGroup does so on a clock that stands still.
 	groupTime, maxGroup = 40 * time.Millisecond, 1000
+	// foreseen is how many grants share each read of the database.
+	foreseen = 64
 	// maxBacklog is the work that may be queued. With ledgerWait, it leaves a host the time to hear the answer.
 	maxBacklog = 5 * time.Second
 	// firstCost is what a grant is taken to cost until a crowd has shown it.
@@ -24,6 +27,8 @@ const (
 
 // grant is a join or a renewal, from when it is queued until it is confirmed.
 type grant struct {
+	// id is the host's, and name the one that it is likely to get, if it is new.
+	id, name string
 	// run writes only once it can no longer refuse, as it shares its transaction.
 	run    func(*store.Tx, *store.Trust) (*store.Host, error)
 	gone   <-chan struct{} // closed if nobody wants it any longer
@@ -54,8 +59,8 @@ func errBusy() *protocol.Refusal {
 }
 
 // add returns a grant that is done already if the queue is too long.
-func (q *grants) add(gone <-chan struct{}, run func(*store.Tx, *store.Trust) (*store.Host, error)) *grant {
-	g := &grant{run: run, gone: gone, queued: time.Now(), done: make(chan struct{})}
+func (q *grants) add(gone <-chan struct{}, id, name string, run func(*store.Tx, *store.Trust) (*store.Host, error)) *grant {
+	g := &grant{id: id, name: name, run: run, gone: gone, queued: time.Now(), done: make(chan struct{})}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if backlog := q.cost * time.Duration(len(q.waiting)); backlog >= maxBacklog || len(q.waiting) >= maxConnections {
@@ -95,6 +100,20 @@ func (q *grants) next() *grant {
 		g.refuse(errBusy())
 	}
 	return nil
+}
+
+// foresee reads what the next grants will ask the database about.
+func (q *grants) foresee(tx *store.Tx) error {
+	var ids, names []string
+	q.mu.Lock()
+	for _, g := range q.waiting[:min(foreseen, len(q.waiting))] {
+		ids = append(ids, g.id)
+		if g.name != "" {
+			names = append(names, g.name)
+		}
+	}
+	q.mu.Unlock()
+	return cmp.Or(tx.ExpectHosts(ids), tx.ExpectNames(names))
 }
 
 func isClosed(c <-chan struct{}) bool {
@@ -143,6 +162,11 @@ func (a *authority) commitGroup(ctx context.Context) (granted []*grant, tried in
 	var head int64
 	err := a.issue(ctx, func(tx *store.Tx, trust *store.Trust) error {
 		for began := time.Now(); len(group) < maxGroup && time.Since(began) < groupTime; head = tx.Head() {
+			if len(group)%foreseen == 0 {
+				if err := a.grants.foresee(tx); err != nil {
+					return err
+				}
+			}
 			g, before := a.grants.next(), tx.Head()
 			if g == nil {
 				break

@@ -31,7 +31,7 @@ func (a *authority) join(ctx context.Context, from caller, j *protocol.Join) (*p
 	if g != nil {
 		a.awaitConfirmed(ctx, g.head)
 	} else {
-		g = a.grants.add(ctx.Done(), admit)
+		g = a.grants.add(ctx.Done(), from.id(), cmp.Or(j.Name, j.Hostname), admit)
 		err := g.await(ctx)
 		from.conn.newcomer = protocol.HasStatus(err, http.StatusTooManyRequests)
 		if err != nil {
@@ -63,22 +63,24 @@ func (a *authority) dryRun(ctx context.Context, e *edition, admit func(*store.Tx
 }
 
 // earlierJoin answers a request that is repeated, by a read. It returns nil for any other.
-func (a *authority) earlierJoin(ctx context.Context, from caller, j *protocol.Join) (*grant, error) {
+func (a *authority) earlierJoin(ctx context.Context, from caller, j *protocol.Join) (g *grant, err error) {
 	if from.conn.newcomer { // so that being refused again costs nothing
 		return nil, nil
 	}
-	return store.Read(ctx, a.Store, func(tx *store.Tx) (*grant, error) {
+	err = a.viewHost(ctx, from.id(), func(tx *store.Tx) error {
 		h, err := tx.Host(from.id())
 		if h == nil {
-			return nil, err
+			return err
 		}
 		if err := admin.CheckCaughtUp(tx); err != nil {
-			return nil, err
+			return err
 		}
 		if repeated, err := a.repeats(tx, h, from, j); err != nil || !repeated {
-			return nil, err
+			return err
 		}
-		head, err := tx.HostSeq(h.ID)
-		return &grant{host: h, head: head}, err
+		g = &grant{host: h}
+		g.head, err = tx.HostSeq(h.ID)
+		return err
 	})
+	return g, err
 }

@@ -39,7 +39,7 @@ const errRenewing admin.Delay = "the renewal waits for the lighthouses to store 
 // that, as a policy or a ledger's page may come first. It reads the database only if it has cause, since a new edition wakes every host at once.
 func (a *authority) refresh(ctx context.Context, r *syncRequest, e *edition) error {
 	if _, blocked := slices.BinarySearch(e.Blocklist, r.host.Current.Fingerprint); blocked {
-		if err := a.Store.View(ctx, r.readHost); err != nil {
+		if err := a.viewHost(ctx, r.from.id(), r.readHost); err != nil {
 			return err
 		}
 	}
@@ -58,7 +58,7 @@ func (a *authority) refresh(ctx context.Context, r *syncRequest, e *edition) err
 
 // renew outlasts its request, since a lighthouse's may each be answered at once.
 func (a *authority) renew(id string, e *edition) *grant {
-	return a.grants.add(nil, func(tx *store.Tx, trust *store.Trust) (*store.Host, error) {
+	return a.grants.add(nil, id, "", func(tx *store.Tx, trust *store.Trust) (*store.Host, error) {
 		h, err := liveHost(tx, id)
 		if err != nil || !renewalIsDue(h, e, a.Now()) {
 			return h, err
@@ -87,7 +87,7 @@ func (a *authority) renewed(ctx context.Context, r *syncRequest) error {
 		if g.confirmed {
 			r.confirmedCertificate = g.host.Certificate
 		}
-		return a.Store.View(ctx, r.readHost) // which a command may have changed since
+		return a.viewHost(ctx, r.from.id(), r.readHost) // which a command may have changed since
 	}
 	return nil
 }

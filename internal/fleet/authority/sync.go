@@ -93,7 +93,7 @@ func (a *authority) syncInRound(ctx context.Context, r *syncRequest) (*protocol.
 		return nil, err
 	}
 	var lacks protocol.Update
-	if err := a.Store.View(ctx, func(tx *store.Tx) (err error) {
+	if err := a.viewHost(ctx, r.from.id(), func(tx *store.Tx) (err error) {
 		if r.host, err = tx.Host(r.from.id()); err == nil {
 			lacks, err = a.compare(tx, r)
 		}
@@ -170,7 +170,7 @@ func (a *authority) awaitNews(ctx context.Context, r *syncRequest, round string)
 		case <-newRecords:
 		case <-newlyConfirmed:
 		case <-r.visit.visitor.newRow:
-			if err := a.Store.View(ctx, r.readHost); err != nil {
+			if err := a.viewHost(ctx, r.from.id(), r.readHost); err != nil {
 				return nil, err
 			}
 		case <-timeout:
@@ -225,7 +225,7 @@ func (a *authority) addCertificate(ctx context.Context, u *protocol.Update, r *s
 	case (r.renewal != nil || confirmed < r.unconfirmed) && !r.host.Prepared:
 		return nil
 	}
-	return a.Store.View(ctx, func(tx *store.Tx) (err error) {
+	return a.viewHost(ctx, r.from.id(), func(tx *store.Tx) (err error) {
 		if err := r.readHost(tx); err != nil {
 			return err
 		}

@@ -18,11 +18,17 @@ func (tx *Tx) Hosts() ([]*Host, error) { return bodies[Host](tx, `SELECT body FR
 
 // HostsNamed returns those with a certificate that has a name, in any case.
 func (tx *Tx) HostsNamed(name string) ([]*Host, error) {
+	if tx.unusedLabels[labelKey(name)] {
+		return nil, nil
+	}
 	return bodies[Host](tx, `SELECT body FROM hosts JOIN names ON host = id WHERE name = $1 ORDER BY seq`, nameKey(name))
 }
 
 // HostsNamedFrom returns those with a certificate whose name has a first label, in any case.
 func (tx *Tx) HostsNamedFrom(label string) ([]*Host, error) {
+	if tx.unusedLabels[labelKey(label)] {
+		return nil, nil
+	}
 	return bodies[Host](tx, `SELECT body FROM hosts JOIN names ON host = id WHERE name = $1 OR name >= $2 AND name < $3`,
 		nameKey(label), nameKey(label+"."), nameKey(label+"/")) // the byte after "."
 }
@@ -115,9 +121,11 @@ func (tx *Tx) PutImported(h *Host) error {
 	was, is := indexOf(old), indexOf(h)
 	return cmp.Or(
 		reindex(tx, "names", h.ID, was.names, is.names, func(name string) error {
+			delete(tx.unusedLabels, labelKey(name))
 			return tx.exec(`INSERT INTO names VALUES ($1, $2)`, []byte(name), h.ID)
 		}),
 		reindex(tx, "addresses", h.ID, was.addresses, is.addresses, func(addr [16]byte) error {
+			tx.addresses.taken[addr] = true
 			return tx.exec(`INSERT INTO addresses VALUES ($1, $2)`, addr[:], h.ID)
 		}),
 		reindex(tx, "blocked", h.ID, was.blocked, is.blocked, func(b blockedRow) error {
@@ -190,22 +198,4 @@ func (tx *Tx) JudgeGroups(after int64) error {
 		}
 	}
 	return err
-}
-
-// FreeAddress returns the highest address from top down to bottom that no host has, or the zero Addr.
-func (tx *Tx) FreeAddress(top, bottom netip.Addr) (netip.Addr, error) {
-	for !top.Less(bottom) {
-		taken, err := column[[]byte](tx, `SELECT DISTINCT address FROM addresses WHERE address <= $1 AND address >= $2 ORDER BY address DESC LIMIT 64`,
-			addressKey(top), addressKey(bottom))
-		if err != nil || len(taken) == 0 {
-			return top, err
-		}
-		for _, key := range taken {
-			if !slices.Equal(key, addressKey(top)) {
-				return top, nil
-			}
-			top = top.Prev()
-		}
-	}
-	return netip.Addr{}, nil
 }

@@ -32,7 +32,8 @@ var postgres = dialect{
 	forUpdate:  ` FOR UPDATE`,
 	readClock:  `SELECT clock_timestamp()`,
 	readAddr:   `SELECT coalesce(host(inet_server_addr()), '')`,
-	selectList: `SELECT value::bigint FROM json_array_elements_text($1::text::json)`,
+	textList:   `json_array_elements_text($1::text::json)`,
+	fromHex:    func(text string) string { return `decode(` + text + `, 'hex')` },
 	engine:     InPostgres,
 }
 

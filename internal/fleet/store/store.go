@@ -64,9 +64,11 @@ type dialect struct {
 	readHead, forUpdate string
 	// readClock is empty if the database has this machine's.
 	readClock string
-	// selectList selects the numbers of its one argument, which is a JSON array.
-	selectList string
-	engine     Engine
+	// textList is a table with a column "value", from the statement's first argument, which is a JSON array.
+	textList string
+	// fromHex returns an expression for the bytes that another spells.
+	fromHex func(text string) string
+	engine  Engine
 }
 
 var (
@@ -75,7 +77,8 @@ var (
 		countHeads: `SELECT count(*) FROM sqlite_schema WHERE name = 'head'`,
 		readHead:   `SELECT seq, '' FROM head`,
 		readAddr:   `SELECT ''`,
-		selectList: `SELECT value FROM json_each($1)`,
+		textList:   `json_each($1)`,
+		fromHex:    func(text string) string { return `unhex(` + text + `)` },
 		engine:     InSQLite,
 	}
 
@@ -209,7 +212,10 @@ func (s *Store) transact(ctx context.Context, options *sql.TxOptions, f func(*Tx
 		return failed(err)
 	}
 	defer tx.Rollback() //nolint:errcheck // it does nothing after a commit
-	t := &Tx{ctx: ctx, conn: conn, sql: tx, silence: silence, database: s.database, rows: map[rowKey]storedRow{}}
+	t := &Tx{
+		ctx: ctx, conn: conn, sql: tx, silence: silence, database: s.database, rows: map[rowKey]storedRow{},
+		unusedLabels: map[string]bool{}, addresses: addressSurvey{taken: map[[16]byte]bool{}},
+	}
 	if !options.ReadOnly && s.beginWrite != "" {
 		if err := t.exec(s.beginWrite); err != nil {
 			return err

@@ -27,9 +27,12 @@ type Tx struct {
 	// changes has the numbers that advance has given out, until the commit writes them.
 	changes []int64
 	// rows has those that have been read or written by their IDs. Nobody else can change them meanwhile.
-	rows   map[rowKey]storedRow
-	server string         // see dialect.readHead
-	skew   *time.Duration // see clockSkew
+	rows map[rowKey]storedRow
+	// unusedLabels, by labelKey, and addresses are what is known of the tables that are derived from hosts.
+	unusedLabels map[string]bool
+	addresses    addressSurvey
+	server       string         // see dialect.readHead
+	skew         *time.Duration // see clockSkew
 	// silence ends the transaction, unless another statement begins in time.
 	silence *time.Timer
 }
@@ -55,12 +58,12 @@ func (tx *Tx) putChanges() error {
 	if len(tx.changes) == 0 {
 		return nil
 	}
-	return cmp.Or(tx.exec(`UPDATE head SET seq = $1`, tx.head), tx.exec(`INSERT INTO changes `+tx.selectList, listOf(tx.changes)))
+	return cmp.Or(tx.exec(`UPDATE head SET seq = $1`, tx.head), tx.exec(`INSERT INTO changes SELECT CAST(value AS BIGINT) FROM `+tx.textList, listOf(tx.changes)))
 }
 
-// listOf returns the argument of dialect.selectList.
-func listOf(numbers []int64) string {
-	list, _ := json.Marshal(numbers) // it cannot fail
+// listOf returns the argument of dialect.textList.
+func listOf[T int64 | string](values []T) string {
+	list, _ := json.Marshal(values) // it cannot fail
 	return string(list)
 }
 
