@@ -32,7 +32,7 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 | [Shared bottlenecks](shared-bottlenecks.md), [search](search.md) | Which lanes share a queue, and where flows and lanes go |
 | [The routing table](routing-table.md) | Traffic stays off the links that the operator has kept it off |
 | [NATs](nat-traversal.md), [their sessions](nat-sessions.md) | How paths are opened, and how few |
-| [Relays](relay-lanes.md) | A relayed pair has lanes from end to end |
+| [Relays](relay-lanes.md), [a killed one](killed-relay.md) | A relayed pair has lanes from end to end, and takes them to another relay |
 
 ## Speed
 

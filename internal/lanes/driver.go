@@ -112,6 +112,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 	k.keepRecord(now)
 	expiry, streamEnd := k.manager.Expire(now), k.senderWatch.watchStream(now)
 	next := min(expiry, k.senderWatch.showAddress(now), k.endPings(now), k.negotiate(now), k.keepalives.keepLanesAlive(now), k.failover.manage(now))
+	k.watchRelay(now)
 	if k.trunkWatch.locate(now); k.tunnel.Rationed(now) {
 		k.scheduler = nil
 		k.trunkWatch.balance(now)

@@ -14,6 +14,8 @@ const (
 	EventSuspect EventKind = iota
 	// EventReached says that its base has a path that works again.
 	EventReached
+	// EventRelaySilent is raised for each round of probes that follows one with no answer, if it is relayed.
+	EventRelaySilent
 	// EventQuery asks the lighthouses where its peer is.
 	EventQuery
 	// EventAnnounce shows them our address, without a word to any peer.

@@ -39,6 +39,13 @@ func (k *driver) takeChannels(now mono.Time) {
 	}
 }
 
+// watchRelay follows the failover's step. The first round of a search is left to the hops, which may have a dead path to leave.
+func (k *driver) watchRelay(now mono.Time) {
+	if search := k.manager.Failover(); k.relayed() && search.Rounds > 1 && search.Last == now && k.manager.SilentSince(search.Began) {
+		k.raise(Event{Kind: EventRelaySilent}, now)
+	}
+}
+
 // agreeFrames tells the plane which form of frame the peer takes. That outlives tunnels, so only a primary that has heard its peer's Hello has a say.
 func (k *driver) agreeFrames() {
 	if peer := &k.greeting.peer; k.tunnel.Primary() && peer.Serial != 0 {

@@ -116,6 +116,7 @@ func (m *Mesh) handleMessage(t *hostmap.Tunnel, e plane.Event, now mono.Time) {
 		count.Rx.TestRequest++
 		count.Tx.TestResponse++
 		m.liveness.tested(t)
+		m.relays.Tested(t, wire.LabelOf(e.Body), m.relays.EntryOf(e.From), now)
 		m.roaming.answerTest(t, e, now)
 	case h.Type == wire.TypeTest:
 		count.Rx.TestResponse++
@@ -126,6 +127,6 @@ func (m *Mesh) handleMessage(t *hostmap.Tunnel, e plane.Event, now mono.Time) {
 		m.nebulaPaths.Replied(t, e, now)
 		m.roaming.replied(t, wire.LabelOf(e.Body), now)
 		m.closer.Replied(t, now)
-		m.relays.Replied(t, wire.LabelOf(e.Body), now)
+		m.relays.Replied(t, wire.LabelOf(e.Body), m.relays.EntryOf(e.From), now)
 	}
 }

@@ -28,6 +28,8 @@ func (m *Mesh) handleLaneEvent(e lanes.Event, now mono.Time) {
 		if t.Bypassed() { // whose flows return with the reply
 			m.out.Test(t, now)
 		}
+	case lanes.EventRelaySilent:
+		m.relays.TrySpares(t, now)
 	case lanes.EventQuery:
 		m.discoverer.query(t.Peer.Addr, now)
 	case lanes.EventAnnounce:

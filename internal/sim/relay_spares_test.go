@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"laneway/internal/sim"
+	"laneway/internal/wire"
 )
 
 // addRelays adds hosts that are not lighthouses, and that some hosts can be reached through.
@@ -129,6 +130,44 @@ func TestMoveFromARelayByChoiceLosesNothing(t *testing.T) {
 				s.run(70 * second)
 				s.want((a.Peer(b).Relay != first.Addr) == c.moves, "the pair's relay is %v", a.Peer(b).Relay)
 				s.nothingLost(flows)
+			})
+		})
+	}
+}
+
+func TestTransfersOutliveAKilledRelayOnTheirOwnTunnel(t *testing.T) {
+	for _, spare := range []string{"open", "unasked", "nebula"} {
+		t.Run(spare, func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				s.Net.SetAll(sim.Link{Delay: 10 * ms, Rate: 4e6, Queue: 30 * ms})
+				a, b, hub := s.behindNATs(sim.RandomNAT, sim.RandomNAT)
+				first, other := s.addRelays(hub, a, b)
+				other.Nebula = spare == "nebula"
+				asked := spare != "unasked"
+				s.Net.Tap = func(d sim.Datagram) bool {
+					h, _ := wire.ParseHeader(d.Data)
+					return asked || h.Type != wire.TypeRelayControl || d.To.Addr() != other.Public
+				}
+				s.introduce(a, b)
+				var transfers []*sim.Transfer
+				for range 4 {
+					transfers = append(transfers, s.AddTransfer(b, a, sim.TransferOptions{}))
+				}
+				s.run(4 * second)
+				flows, made := []*sim.Flow{s.AddFlow(a, b, 20*ms, 100)}, handshakes(a, b)
+				s.want(a.Peer(b).Relay == first.Addr, "the pair began on %v", a.Peer(b).Relay)
+				for _, each := range transfers {
+					each.Stall()
+				}
+				asked = true
+				first.Kill()
+				s.run(promise)
+				s.stallsAtMost(second, flows)
+				for _, each := range transfers {
+					stall := each.Stall()
+					s.want(stall < 1500*ms, "a transfer stalled for %v", stall)
+				}
+				s.want(handshakes(a, b) == made, "%d new handshakes", handshakes(a, b)-made)
 			})
 		})
 	}

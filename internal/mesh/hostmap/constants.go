@@ -35,6 +35,8 @@ const (
 	ReturnLabel wire.Label = 2
 	// FirstRaceLabel is the first of those that mark tests to a Laneway through each of its relays.
 	FirstRaceLabel wire.Label = 3
+	// SpareLabel, which follows the last of those, marks a test through another relay by a host that hears nothing through its own.
+	SpareLabel = wire.MaxLabel
 	// FirstDrainLabel is the first of two that drains take in turn, since the answer to one's last test may come during the next.
 	FirstDrainLabel = compat.Labels + 1
 )

@@ -26,7 +26,7 @@ const (
 	leastLead = 5 * time.Millisecond
 	leadShare = 8
 	// maxRunners is how many tests their labels can tell apart.
-	maxRunners = int(wire.MaxLabel-hostmap.FirstRaceLabel) + 1
+	maxRunners = int(hostmap.SpareLabel - hostmap.FirstRaceLabel)
 )
 
 // choice is the comparison of one relayed primary's relays.
@@ -73,10 +73,9 @@ func (r *Manager) startRace(t *hostmap.Tunnel, now mono.Time) mono.Time {
 		return later
 	}
 	runners, asked := []runner{{entry: current, took: raceTime}}, false
-	for _, addr := range r.mesh.RelaysOf(t.Peer.Addr) {
-		relayTunnel := r.Table.Primary(addr)
+	for _, relayTunnel := range r.otherRelays(t, current) {
 		// No gain in delay makes up for the loss of all paths but one.
-		if relayTunnel == nil || relayTunnel.Relayed() || relayTunnel.Peer == current.tunnel.Peer || current.tunnel.LaneFrames() && !relayTunnel.LaneFrames() {
+		if current.tunnel.LaneFrames() && !relayTunnel.LaneFrames() {
 			continue
 		}
 		if e := entriesOf(relayTunnel).byTarget[current.target]; e != nil && e.usable() && e.role == Endpoint {

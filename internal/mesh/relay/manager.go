@@ -6,6 +6,7 @@
 //	manager.go           requests and responses, and where a forwarder's frames go
 //	table.go             how entries are made, bounded and removed
 //	choice.go            which of a peer's relays carries its data
+//	spares.go            the move to another relay, when the one in use falls silent
 //	migration.go         the move to a relay tunnel's replacement
 //	silence.go           asking again for a target that has fallen silent
 //	restart.go           finding out that the host at a replaced relay tunnel has restarted

@@ -106,9 +106,12 @@ func (r *Manager) testEntry(e *Entry, now mono.Time) {
 	}
 }
 
-// Replied takes a test reply, which stands for the response if it answers testEntry.
-func (r *Manager) Replied(t *hostmap.Tunnel, label wire.Label, now mono.Time) {
+// Replied takes a test reply, which stands for the response if it answers testEntry. from is the entry that brought it, or nil.
+func (r *Manager) Replied(t *hostmap.Tunnel, label wire.Label, from *Entry, now mono.Time) {
 	entriesOf(t).answered = now
+	if label == hostmap.SpareLabel && sparesOf(t).searching(now) {
+		r.takeSpare(t, from, now)
+	}
 	raceReplied(t, label, now)
 	if current := r.EntryOf(t.Path()); current != nil && !t.Quirks().SendsNoReports && label == hostmap.EntryLabel {
 		if e := current.successor(); e != nil && e.pausesRelay() && e.remote != 0 {
@@ -125,6 +128,7 @@ func (r *Manager) open(e *Entry, now mono.Time) {
 		e.relay.HandOff(e.relay, now)
 	}
 	r.moveTunnelsTo(e, now)
+	r.testSpare(e, now)
 	r.mesh.Ready(e.target, e.tunnel, e.relay.Path(), now)
 }
 
