@@ -37,7 +37,7 @@ Times are in seconds, to the last host. The runs are of several builds as the wo
 | | e3a2b90a | Now | Target |
 |---|---|---|---|
 | 10,000 joins, SQLite | Under 5% get in, by the tester | 10.1, 11.5, 12.1 and 13.7 | 15 |
-| The same, PostgreSQL | Not run | **22.6 to 28.7**, in six runs. All get in | 15 |
+| The same, PostgreSQL | Not run | 22.6 to 28.7, in six runs, and [since halved](#round-trips-on-postgresql) | 15 |
 | 900 joins, with 10 ms for each flush | 808 get in, by 32 | 1.3 and 1.4 | 10 |
 | A revocation reaches 10,000 | | 0.7 to 1.3 | 2 |
 | 10,000 return to a restarted authority | | 6.7 and 8.9 on SQLite, and 8.8 on PostgreSQL | 15 |
@@ -53,7 +53,19 @@ The last two rows are one run of `BenchmarkCrowd`, whose process had files for n
 - **Fewer round trips gained little on one machine**: 22.8 s against 28.7 in one pair of runs, but 28.0 against 25.2 in another. They were kept for a server across a network, which was not timed.
 - **PostgreSQL is not slow for the refusals.** A queue of 10 s, or hosts that wait as they are told, more than halved those, and took 22 and 23 s against 25.
 
-## What stands in the way on PostgreSQL
+## Round trips on PostgreSQL
 
-Its statements take 5 s in all, by `pg_stat_statements`. But the joins of a group still ask one after another: for the key, the name twice and the address, and then write. On cores that the crowd's handshakes fill, a round trip took about 0.3 ms.
-The next step is to read a whole group's keys, names and free addresses in one round trip.
+Its statements took 5 s in all, by `pg_stat_statements`. But the joins of a group still asked one after another: for the key, the name twice and the address, and then wrote. On cores that the crowd's handshakes fill, a round trip took about 0.3 ms.
+A profile then showed a larger cost beside that. Each request opened a transaction of its own to read its host, in four round trips, and those reads took 12.7 s of the authority's CPU where all writing took 8.0.
+
+- **A group foresees its questions** (`store/foresight.go`). Two statements ask for 64 hosts' rows and names, and one survey of addresses serves the transaction. A name whose first label is in use is still asked for alone.
+- **Waiting requests share a read** (`authority/reads.go`), up to 128 in one transaction. That begins after the group is taken, so no request sees an older state than it would have alone.
+
+The two were built and timed together. `BenchmarkCrowd` had 9,500 hosts, which is what its process had files for. Old and new ran in turn, on four cores of a busy VM at raised priority, with the crowd and PostgreSQL on the same cores.
+
+| Seconds | Before | After |
+|---|---|---|
+| All have joined | 21.2, 18.5, 20.0 | **10.4, 9.4, 10.1** |
+| All have renewed | 13.0, 10.2, 19.7 | 6.6, 9.7, 6.8 |
+| A revocation meanwhile | 0.5, 0.7, 1.0 | 0.8, 0.6, 0.5 |
+| All are back after a restart, which is mostly TLS | 11.1, 9.3, 13.0 | 10.3, 11.0, 10.4 |

@@ -45,3 +45,18 @@ On real daemons the transfers got 160 and 160 Mbit/s of 160, against 149 and 133
 
 **Neither was kept.** They take `RTT.Queued` for proof of the flow's own queue, and jitter or a longer route gives that too. Slow flows then stayed on lossy paths in 43 faults of 60, and narrow paths were not left.
 They are `experiments/windows/excuse-own-overrun.patch`. The proof must come from the flow's rate: it is an overrun only if what arrives stays level while what is sent varies, or if a move has changed nothing.
+
+### It gets a window
+
+**The wrong guess** in both was that the overrun has to be proved. Proof is needed only to excuse the path. To give the flow a window is safe on the same weak sign, loss beside a queue: a faulty path is still left, and the flow has lost packets already.
+So a heavy UDP flow on such a lane begins a stream, whatever it carries. The window ends the loss on the path, and with it the moves. The excess is dropped at the sender once it has waited 50 ms for a full path, where TCP's may wait 200 ms and two round trips.
+
+| | % of the ideal | Moves | Calls |
+|---|---|---|---|
+| Simulation, before (4 seeds) | 65 | 118 | p90 160 ms |
+| With the window (16 seeds, of which 8 had no 50 ms bound) | 100.5 in each | 10 to 12 in the median | p90 14 to 15 ms |
+| Real daemons, e3a2b90a | 148, 146, 145 Mbit/s of 160 | 30, 24, 28 | p99 181, 135, 198 ms |
+| In turn with that, with the window | 160, 160, 160 | 4, 12, 7 | p99 24, 31, 26 ms |
+
+The real runs had four cores of a busy VM, at raised priority, with no time stolen. The UDP flow itself got 19 to 23 Mbit/s, against 22, and none out of order.
+Flows of datagrams under 1,200 bytes still get no window. The stream lasts as long as the flow is heavy, even if it slows to fit its path.

@@ -51,6 +51,10 @@ func (f *failover) check(l *lane, now mono.Time) {
 		sameQueue := other.path != nil && other.path.RTT.Queued() && p.RTT.Smoothed > other.path.RTT.Min+path.StandingQueue
 		return sameQueue && l.loss() < min(4*other.loss(), path.FairLoss+maxCrowdLoss)
 	}
+	// A flow with no window would overrun any other path too. Its lane is not excused for that, as a faulty path can look the same.
+	if l.dropped && l.loss() > tolerance && p.RTT.Queued() {
+		l.SetOverrun(now.Add(slowInterval))
+	}
 	mishap := now < f.demand.crowdedUntil && l.lostATrainOrTwo()
 	crowded := l.load.Bulk > 1 && slices.ContainsFunc(f.lanes, explains) // so there are more transfers than lanes
 	if crowded || f.repairsCommonLoss(l) {

@@ -40,6 +40,7 @@ type Lane struct {
 	traffic traffic
 	class   mainClass
 	txECN   ecnSender
+	overrun mono.Instant // see SetOverrun
 	// ownFrames counts those of this host's relayed tunnels, which have the same data in the plane's totals.
 	ownFrames traffic
 	// txLast is the leg before tx, which may still send markers, and txEnded counts the datagrams of those before that.

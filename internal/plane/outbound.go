@@ -402,7 +402,7 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 		}
 	}
 	if begins {
-		f.beginStream()
+		f.beginStream(it)
 	}
 	if f.stream != nil {
 		f.reviewFloor(key, now)

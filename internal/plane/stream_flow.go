@@ -56,14 +56,17 @@ func (s *sender) continues(from *sender) bool {
 // startsStream reports whether f, which has none, should begin one with the item.
 func (f *flow) startsStream(it *item, leg *sender, now mono.Time) bool {
 	tcp := it.Info.Proto == packet.TCP && len(it.Data) >= place.FullSegment && it.SegmentLen() >= minSlice
-	udp := f.carried.Reliable() && it.SegmentLen() >= fullDatagram
+	udp := it.Info.Proto == packet.UDP && (f.carried.Reliable() || now < leg.lane.overrun.Get()) && it.SegmentLen() >= fullDatagram
 	return (tcp || udp) && leg.lane.tunnel.placer.Repairable(&f.place, now) && leg.takesStreams() && leg.lane.tunnel.peer.streams.pressure() < beginBelow
 }
+
+// SetOverrun has any heavy UDP flow on l begin a stream, until a time.
+func (l *Lane) SetOverrun(until mono.Time) { l.overrun.Set(until) }
 
 // fullDatagram is the least length of the packets of a transfer over UDP (RFC 9000, 14).
 const fullDatagram = 1200
 
-// noteCarried looks at what a UDP flow is sending. Others than those that carry a transfer may be real-time, and never wait for a repair.
+// noteCarried looks at what a UDP flow is sending. Others than those that carry a transfer may be real-time, and take a stream only if they overrun their path.
 func (f *flow) noteCarried(it *item) {
 	if headers := it.Info.L4 + packet.UDPHeaderLen; !it.Info.LaterFragment && len(it.Data) > headers {
 		f.carried.Note(it.Data[headers:], max(1, it.SegmentLen()-headers))
@@ -71,12 +74,17 @@ func (f *flow) noteCarried(it *item) {
 }
 
 // beginStream follows move, whose generation the stream takes.
-func (f *flow) beginStream() {
+func (f *flow) beginStream(it *item) {
 	streams := &f.tunnel.peer.streams
 	streams.mu.Lock()
 	defer streams.mu.Unlock()
 	f.stream = repair.NewStream(f.generation, f.wait, &streams.kept, &f.leg.openWindow().Leg)
-	f.stream.Tunnel, f.stream.Timely = f.tunnel.serial, f.carried.Reliable()
+	f.stream.Tunnel = f.tunnel.serial
+	if f.carried.Reliable() {
+		f.stream.Urgency = repair.Timely
+	} else if it.Info.Proto == packet.UDP {
+		f.stream.Urgency = repair.Live
+	}
 }
 
 // streamOver reports whether f has a stream that can take no more, or that its receiver may be about to forget.

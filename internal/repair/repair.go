@@ -15,7 +15,7 @@ const (
 	Lifetime = 3 * time.Second
 	// maxAge is how late a packet may be delivered while its flow goes on sending.
 	maxAge = 1200 * time.Millisecond
-	// A Timely stream is given up once it has not advanced for repairDeadline and timelyRounds round trips.
+	// A stream that is not Patient is given up once it has not advanced for repairDeadline and timelyRounds round trips.
 	repairDeadline, timelyRounds = 50 * time.Millisecond, 3
 	// memory is how long a receiver remembers a silent stream. Its sender has ended it by then, even if the last chunks wait 4 s in a socket.
 	memory = Lifetime + 5*time.Second

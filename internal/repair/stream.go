@@ -53,15 +53,26 @@ func newRecord(s *offload.Super, b *Buffer, bytes []byte, segment int) Record {
 
 func (r *Record) end() uint64 { return r.offset + uint64(len(r.bytes)) }
 
+// Urgency is how long a flow's packets are worth keeping.
+type Urgency uint8
+
+const (
+	// Patient is TCP, which would take longer to send them again.
+	Patient Urgency = iota
+	// Timely may carry real-time data beside a transfer's, so its repairs have a deadline.
+	Timely
+	// Live may not slow down for a loss either, so the wait for a full path has that deadline too.
+	Live
+)
+
 // Stream is the packets of one flow that wait for a window, or for their acknowledgement.
 type Stream struct {
 	// ID is the generation, and Wait the wait, that all its chunks bear.
 	ID   uint64
 	Wait wire.Wait
 	// Tunnel is for the caller to name the one that it began on.
-	Tunnel uint64
-	// Timely gives its repairs a deadline, as the flow may carry real-time data beside a transfer's.
-	Timely bool
+	Tunnel  uint64
+	Urgency Urgency
 	// Retries belongs to the thread that reads the flow, and needs no lock.
 	Retries Retries
 
@@ -155,9 +166,9 @@ func (s *Stream) Futile(now mono.Time) bool {
 	return age > 2*s.maxWait() && (s.Retries.Repeated() || age > maxAge)
 }
 
-// missedDeadline reports whether a Timely stream's oldest bytes have held the rest up for longer than a few repairs take.
+// missedDeadline reports whether a stream's oldest bytes have held the rest up for longer than a few repairs take.
 func (s *Stream) missedDeadline(now mono.Time) bool {
-	if !s.Timely || s.kept.len() == 0 {
+	if s.Urgency == Patient || s.kept.len() == 0 {
 		return false
 	}
 	rtt, variation := s.first().Window.RTT()
@@ -318,11 +329,11 @@ func (s *Stream) dequeue(sub *subflow, now mono.Time) {
 		stale := waited > w.MaxWait() && s.waitingBytes > 0 && (!r.Retry || waited > 2*Lifetime)
 		drop = (stale || signal && r.ecn == packet.NotECT) && (s.congested(now) || waited > w.Patience())
 	}
-	if drop {
+	if overdue := s.Urgency == Live && waited > repairDeadline && s.congested(now); drop || overdue {
 		s.shed(r, now)
 		return
 	}
-	early := s.Timely && !s.congested(now) && waited <= w.Patience() // QUIC's usual Reno takes far longer than CUBIC to regain a cut
+	early := s.Urgency == Timely && !s.congested(now) && waited <= w.Patience() // QUIC's usual Reno takes far longer than CUBIC to regain a cut
 	if signal && r.ecn != packet.NotECT && !early {
 		packet.SetECN(r.bytes[wire.RecordHeaderLen:], packet.CE)
 	}

@@ -8,3 +8,15 @@ func TestTransfersFillALinkThatLosesMuch(t *testing.T) {
 		t.Errorf("%.0f%% of a clean link", got)
 	}
 }
+
+func TestAFlowThatOverrunsItsPathTramplesNoOthers(t *testing.T) {
+	t.Parallel()
+	s := windowed("rough/overrun", 5*second)
+	s.From = 2 * second
+	for seed := range uint64(3) {
+		o := s.Run(Laneway, 1+seed, nil)
+		if o.Err != nil || o.Goodput < 170*mbit || o.CallTime > 20*ms || o.Loss > 0.6 {
+			t.Errorf("seed %d: %.0f Mbit/s in all, calls take %v, and the flow loses %.0f%%: %v", 1+seed, o.Goodput/mbit, o.CallTime, 100*o.Loss, o.Err)
+		}
+	}
+}
