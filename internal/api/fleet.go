@@ -21,6 +21,21 @@ type Fleet struct {
 	StateError  string `json:"state_error,omitempty"`
 	// LedgerError says why a lighthouse cannot keep its copy of the authority's records.
 	LedgerError string `json:"ledger_error,omitempty"`
+	// Settings is absent if the shared rules have none for this host.
+	Settings *FleetSettings `json:"settings,omitempty"`
+}
+
+// FleetSettings says what has become of the settings in a fleet's shared rules.
+type FleetSettings struct {
+	// State is trying, applied, refused or undone. Why is for the last two, under which Keys has the earlier settings.
+	State string            `json:"state"`
+	Why   string            `json:"why,omitempty"`
+	Keys  map[string]string `json:"keys,omitempty"` // each value as YAML
+	// Own and Unknown have the keys that are passed over: the host's own files have another value, or this program does not take them.
+	Own     []string `json:"own,omitempty"`
+	Unknown []string `json:"unknown,omitempty"`
+	// StartError says why the daemon has started without those that are read only at a start.
+	StartError string `json:"start_error,omitempty"`
 }
 
 // Freshness says what a host knows of its policy's age.

@@ -26,6 +26,15 @@ type SharedRules struct {
 	Cipher      Cipher
 	Firewall    RuleSet            // for every host
 	Groups      map[string]RuleSet // for the hosts of one group
+	Settings    Shared             // for every host
+	// GroupSettings are in the order of the file, and have only the groups with any.
+	GroupSettings []GroupSettings
+}
+
+// GroupSettings are those under one group.
+type GroupSettings struct {
+	Group    string
+	Settings Shared
 }
 
 // RuleSet is some firewall rules.
@@ -47,7 +56,8 @@ func ParseSharedRules(name string, data []byte) (*SharedRules, error) {
 		live("tcp", &s.TCP, func(v value) (map[string][]HostPort, error) { return mapOf(v, word, oneOrMore(tcpRemote)) }),
 		live("cipher", &s.Cipher, oneOf(CipherAES, CipherChaChaPoly)),
 		live("firewall", &s.Firewall, ruleSet),
-		live("groups", &s.Groups, func(v value) (map[string]RuleSet, error) { return mapOf(v, word, ruleSet) }),
+		live("groups", &s.Groups, s.groups),
+		live("settings", &s.Settings, shared),
 	} {
 		readers[key.key], keys = key.read, append(keys, key.key)
 	}
@@ -76,11 +86,26 @@ func word(v value) (string, error) {
 	return strings.TrimSpace(t), err
 }
 
-func ruleSet(v value) (s RuleSet, err error) {
+// groups returns the firewall rules of each, and fills in GroupSettings.
+func (s *SharedRules) groups(v value) (map[string]RuleSet, error) {
+	for name, group := range v.entries() {
+		var settings Shared
+		optional(&object{value: group, fields: group.fields}, "settings", &settings, shared)
+		if settings != nil {
+			s.GroupSettings = append(s.GroupSettings, GroupSettings{strings.TrimSpace(name.text), settings})
+		}
+	}
+	return mapOf(v, word, func(group value) (RuleSet, error) { return rulesBeside(group, "settings") })
+}
+
+func ruleSet(v value) (RuleSet, error) { return rulesBeside(v) }
+
+// rulesBeside passes over some other fields.
+func rulesBeside(v value, others ...string) (s RuleSet, err error) {
 	if v.isNull() {
 		return s, nil
 	}
-	o, err := v.object("inbound", "outbound")
+	o, err := v.object(append([]string{"inbound", "outbound"}, others...)...)
 	if err != nil {
 		return s, err
 	}

@@ -123,6 +123,12 @@ func (f *follower) enforce(ctx context.Context, state *agent.State) error {
 	old := f.current.Load()
 	next, member := *old, *old.member
 	member.state, next.member = state, &member
+	sameSettings := member.hasSettingsOf(old.member)
+	if !sameSettings {
+		if err := member.takeSettings(old.id.Networks()); err != nil {
+			return err
+		}
+	}
 	own := *member.own
 	own.PKI.Blocklist = old.cfg.PKI.Blocklist // to which a refused reload may have added
 	material := member.material
@@ -131,7 +137,15 @@ func (f *follower) enforce(ctx context.Context, state *agent.State) error {
 	if state.OnlyRevokesMore(old.member.state) {
 		next.id = old.id.WithRevoked(material.Revoked, material.Expelled)
 		f.parts.dns.SetHost(next.cfg, next.id)
-		return f.putInForce(ctx, &next)
+		if sameSettings {
+			return f.putInForce(ctx, &next)
+		}
+		next.cfg, next.needRestart = config.Reloaded(old.cfg, cfg), config.Diff(old.cfg, cfg).NeedRestart
+		if err := f.putInForce(ctx, &next); err != nil {
+			return err
+		}
+		f.reconfigure(ctx)
+		return nil
 	}
 	id, err := pki.New(material, time.Now())
 	if err != nil {
@@ -179,12 +193,14 @@ func (f *follower) Peers() []netip.Addr { return f.parts.plane.LanewayPeers() }
 // maxProblemText keeps a report within protocol.MaxRequest, as a refused reload may list 50 mistakes.
 const maxProblemText = 400
 
+func shorten(text string) string { return fmt.Sprintf("%.*s", maxProblemText, text) }
+
 func (f *follower) Problems(ctx context.Context) (problems []protocol.Problem) {
 	if s, err := f.snapshot(ctx); err == nil {
 		s.Host.Fleet.AuthorityError, s.Host.Fleet.ShutOut = "", false // which are past by the time that the authority reads this
 		for _, found := range append(doctor.Problems(s), doctor.Lately(s)...) {
 			problems = append(problems, protocol.Problem{
-				Check: found.Check, Severity: string(found.Severity), Message: fmt.Sprintf("%.*s", maxProblemText, found.Message), Fix: found.Fix,
+				Check: found.Check, Severity: string(found.Severity), Message: shorten(found.Message), Fix: found.Fix,
 			})
 		}
 	}
@@ -192,7 +208,8 @@ func (f *follower) Problems(ctx context.Context) (problems []protocol.Problem) {
 }
 
 // describeFleet returns nil for a host that follows none.
-func describeFleet(m *membership, a *agent.Agent) *api.Fleet {
+func describeFleet(c *inForce, a *agent.Agent) *api.Fleet {
+	m := c.member
 	if m == nil {
 		return nil
 	}
@@ -210,6 +227,6 @@ func describeFleet(m *membership, a *agent.Agent) *api.Fleet {
 		Serial: m.state.Policy.Serial, Freshness: [...]api.Freshness{gossip.Starting: api.Starting, gossip.Waiting: api.Unconfirmed, gossip.Unconfirmed: api.Unconfirmed, gossip.Confirmed: api.Confirmed}[s.Freshness],
 		LighthousesOnly: s.Holds, WaitsFor: s.Awaited, WaitsForAny: s.Lacks,
 		AuthorityError: text(s.Authority), ShutOut: protocol.IsForbidden(s.Authority), AuthorityWaits: protocol.HasStatus(s.Authority, http.StatusServiceUnavailable),
-		UpdateError: text(s.Refused), StateError: text(s.Unstored), LedgerError: text(s.Ledger),
+		UpdateError: text(s.Refused), StateError: text(s.Unstored), LedgerError: text(s.Ledger), Settings: c.settingsStatus(),
 	}
 }

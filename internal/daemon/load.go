@@ -71,6 +71,11 @@ func load(path string, before memory) (*loaded, error) {
 	if _, err := tun.OptionsFrom(file.Config.Tun, id.Networks(), 1).DeviceMTU(); err != nil && !file.Config.Tun.Disabled {
 		return nil, file.Locate(err)
 	}
+	if l.member != nil {
+		if err := l.member.takeSettings(id.Networks()); err != nil {
+			l.warnings = append(l.warnings, "none of the fleet's settings is in force: "+err.Error())
+		}
+	}
 	withShared := *file
 	withShared.Config = cfg
 	for _, w := range slices.Concat(file.Warnings, overlay, withShared.CheckGateway(id.UnsafeNetworks()), withShared.CheckExposed()) {
@@ -91,7 +96,10 @@ func load(path string, before memory) (*loaded, error) {
 
 // config returns the files' configuration, with what a fleet adds to it.
 func (l *loaded) config() *config.Config {
-	cfg, _ := l.member.apply(l.file.Config, pki.Material{})
+	if l.member == nil {
+		return l.file.Config
+	}
+	cfg, _ := l.member.apply(l.member.own, pki.Material{})
 	return cfg
 }
 
@@ -130,6 +138,12 @@ func Test(path string, strict bool, out io.Writer) error {
 	}
 	if l.member != nil {
 		report += fmt.Sprintf("# The fleet's policy %d adds to this: see 'laneway fleet policy' at its authority.\n", l.member.state.Policy.Serial)
+		shared := l.member.state.Settings()
+		for _, key := range shared.Keys() {
+			if !slices.Contains(l.member.shared.skipped.Own, key) {
+				report += "# From the fleet: " + logging.Escape(key+": "+shared[key]) + "\n"
+			}
+		}
 	}
 	trust := l.member.trust(l.id)
 	report += fmt.Sprintf("# Digests: blocklist %s, authorities %s\n", trust.BlocklistDigest, trust.AuthoritiesDigest)

@@ -21,8 +21,9 @@ import (
 // membership is what a host that follows a fleet has from it, and from its own files. It is immutable.
 type membership struct {
 	state    *agent.State
-	own      *config.Config
-	file     *config.File // which has that
+	file     *config.File
+	own      *config.Config // that file's, with the fleet's settings
+	shared   sharedSettings
 	material pki.Material
 	dir      statedir.Dir
 	gate     *agent.Gate // the same for as long as the host follows one fleet

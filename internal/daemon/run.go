@@ -83,7 +83,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	if err != nil {
 		return err
 	}
-	d.log = logging.New(lines, first.file.Config.Logging)
+	d.log = logging.New(lines, first.config().Logging)
 	first.logWarnings(d.log.Logger)
 	if err := d.open(ctx, first, old); err != nil {
 		return err
@@ -143,7 +143,12 @@ func (d *process) open(ctx context.Context, l *loaded, old *upgrade.Predecessor)
 		}
 		d.log.Warn("Running with no control socket, so commands cannot reach this daemon. Set control.socket", "error", err)
 	}
-	if d.edge, err = openEdge(ctx, cfg, id, d.log.Logger, nil); err != nil {
+	d.edge, err = openEdge(ctx, cfg, id, d.log.Logger, nil)
+	if err != nil && l.member.dropSettings(err) {
+		d.log.Warn("Cannot start with the fleet's settings, so trying without", "error", err)
+		d.edge, err = openEdge(ctx, l.config(), id, d.log.Logger, nil)
+	}
+	if err != nil {
 		return l.file.Locate(err)
 	}
 	return nil

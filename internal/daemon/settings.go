@@ -169,14 +169,9 @@ func (s *settings) apply(ctx context.Context, l *loaded) (*api.Reload, error) {
 	if err := s.putInForce(ctx, next); err != nil {
 		return nil, l.file.Locate(err)
 	}
-	p.log.Reload(next.cfg.Logging)
+	trouble := s.reconfigure(ctx)
 	l.warnOfUnblocked(old.cfg.PKI.Blocklist)
 	l.logWarnings(p.log.Logger)
-	trouble := s.noteTurnedDown(slices.Concat(
-		[]error{p.firewall.Reload(next.cfg.Firewall, next.id.Newest(), next.id.CAs())},
-		p.edge.reconfigure(next.cfg, next.id),
-		s.restartServices(ctx),
-	))
 
 	applied := append(changedFiles(old.id, next.id), changes.Applied...)
 	slices.Sort(applied)
@@ -206,6 +201,17 @@ func (s *settings) putInForce(ctx context.Context, next *inForce) error {
 		p.log.Warn("Cannot take the connections of hosts with no UDP", "error", err)
 	}
 	return refusal
+}
+
+// reconfigure follows putInForce, for the log, the firewall, the kernel and the services. It returns what they turn down.
+func (s *settings) reconfigure(ctx context.Context) (warnings []string) {
+	p, c := s.parts, s.current.Load()
+	p.log.Reload(c.cfg.Logging)
+	return s.noteTurnedDown(slices.Concat(
+		[]error{p.firewall.Reload(c.cfg.Firewall, c.id.Newest(), c.id.CAs())},
+		p.edge.reconfigure(c.cfg, c.id),
+		s.restartServices(ctx),
+	))
 }
 
 // changedFiles names the credentials whose contents changed, which the configuration alone does not show.

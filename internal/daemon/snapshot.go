@@ -127,7 +127,7 @@ func (b *backend) describeHost(peers []api.Peer, pending []api.Pending, now mono
 	if c.left != nil {
 		h.NotInForce = append(slices.Clip(h.NotInForce), c.left.warning())
 	}
-	h.Fleet = describeFleet(c.member, b.parts.agent.Load())
+	h.Fleet = describeFleet(c, b.parts.agent.Load())
 	if err := c.id.CheckOwn(wall); err != nil {
 		h.Distrusted = err.Error()
 	}

@@ -13,6 +13,9 @@ func fleet(h api.Host) []api.Finding {
 		return nil
 	}
 	found := []api.Finding{fleetAuthority(h.Fleet), fleetPolicy(h.Fleet)}
+	if h.Fleet.Settings != nil {
+		found = append(found, fleetSettings(h.Fleet.Settings))
+	}
 	var says []string
 	if h.Fleet.StateError != "" {
 		says = append(says, "A restart would lose the fleet's policy and this host's certificate: "+h.Fleet.StateError+".")
@@ -52,6 +55,26 @@ func fleetPolicy(f *api.Fleet) api.Finding {
 			"Nobody has confirmed that policy %d is the newest, so this host may admit one that has been revoked.", f.Serial)
 	}
 	return c.ok("The fleet's policy %d is in force.", f.Serial)
+}
+
+func fleetSettings(s *api.FleetSettings) api.Finding {
+	const c check = "fleet_settings"
+	const fix = "at the authority, correct the settings in the shared rules, or run: laneway fleet policy --revert"
+	switch {
+	case s.State == "undone":
+		return c.is(api.Warning, fix, "This host has undone the fleet's new settings, as with them %s.", s.Why)
+	case s.State == "refused":
+		return c.is(api.Warning, fix, "The fleet's settings do not suit this host: %s.", oneLine(s.Why))
+	case s.StartError != "":
+		return c.is(api.Warning, fix, "The daemon could not start with the fleet's settings, so it lacks those that need a restart: %s.", oneLine(s.StartError))
+	case len(s.Unknown) > 0:
+		return c.is(api.Warning, "upgrade Laneway", "This version does not take %s from the fleet.", strings.Join(s.Unknown, ", "))
+	case s.State == "trying":
+		return c.ok("New settings from the fleet are on trial.")
+	case len(s.Own) > 0:
+		return c.ok("The fleet's settings are in force, but for %s, where this host's own files win.", strings.Join(s.Own, ", "))
+	}
+	return c.ok("The fleet's settings are in force.")
 }
 
 func shutGate(c check, f *api.Fleet) api.Finding {

@@ -84,54 +84,6 @@ func tokenFor(h *store.Host) string {
 	return "laneway fleet token" + flag("name", h.Current.Name) + grants
 }
 
-func policyCommand() *cobra.Command {
-	var file admin.RulesFile
-	cmd := &cobra.Command{
-		Use:   "policy [FILE]",
-		Short: "Print the shared lighthouses, relays and firewall rules, or publish new ones",
-		Long: `With no FILE, print the rules that all hosts share. With one, or - for standard input, check it and
-put it in their place. A file with a mistake, or one that would cut the hosts off, changes nothing.`,
-		Example: `  laneway fleet policy >rules.yml
-  laneway fleet policy rules.yml`,
-		Args: arguments(0, 1, "one file at most"),
-		RunE: onFleet(func(f *fleet, args []string) error {
-			if len(args) == 1 {
-				file.Name = args[0]
-				return f.setRules(file)
-			}
-			rules, err := admin.Present(f.ctx, f.Admin, (*store.Tx).Rules)
-			if err == nil {
-				_, err = fmt.Fprint(f.Cmd.OutOrStdout(), rules.Text)
-			}
-			return err
-		}),
-	}
-	cmd.Flags().BoolVar(&file.Test, "test", false, "check the file, and publish nothing")
-	cmd.Flags().BoolVar(&file.Force, "force", false, "even if no lighthouse keeps its address, or the cipher changes")
-	return cmd
-}
-
-func (f *fleet) setRules(file admin.RulesFile) (err error) {
-	if file.Text, err = readText(f.Cmd, file.Name, admin.MaxRules); err != nil {
-		return err
-	}
-	if err := f.importDirectory(); err != nil {
-		return err
-	}
-	head, warnings, err := f.SetRules(f.ctx, file)
-	if err != nil {
-		return err
-	}
-	for _, w := range warnings {
-		f.warn("%s", w)
-	}
-	if file.Test {
-		f.say("The rules are valid, and have not been published.")
-		return nil
-	}
-	return f.publish(head)
-}
-
 func groupsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "groups NAME GROUP,...",

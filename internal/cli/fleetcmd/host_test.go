@@ -184,6 +184,8 @@ func (h *host) Change(_ context.Context, f func(func(*agent.State) error)) {
 	f(h.enforce)
 }
 
-func (*host) Send(context.Context, []gossip.Message)      {}
-func (*host) Peers() []netip.Addr                         { return nil }
-func (*host) Problems(context.Context) []protocol.Problem { return nil }
+func (*host) Send(context.Context, []gossip.Message)        {}
+func (*host) Peers() []netip.Addr                           { return nil }
+func (*host) Problems(context.Context) []protocol.Problem   { return nil }
+func (*host) AnyAnswers(context.Context, []netip.Addr) bool { return true }
+func (h *host) Settings() protocol.Settings                 { return h.current.Load().state.DescribeSettings() }

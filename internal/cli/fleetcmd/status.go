@@ -50,6 +50,7 @@ Its problems are those of its own 'laneway status', and about 10 s old.`,
 			}
 			f.say("")
 			f.say("%s", summary)
+			f.listSettings(s.Hosts, max(examples, maxNamed))
 			f.listProblems(s, examples)
 			return nil
 		}),
@@ -77,7 +78,7 @@ func summarise(s *admin.Status) string {
 }
 
 func hostRows(hosts []admin.HostStatus) [][]string {
-	rows := [][]string{{"NAME", "ADDRESS", "STATE", "POLICY", "VERSION", "EXPIRES IN", "GROUPS", "PROBLEMS"}}
+	rows := [][]string{{"NAME", "ADDRESS", "STATE", "POLICY", "VERSION", "EXPIRES IN", "GROUPS", "SETTINGS", "PROBLEMS"}}
 	for _, h := range hosts {
 		serial, left := "", "expired"
 		if h.Serial > 0 {
@@ -91,8 +92,14 @@ func hostRows(hosts []admin.HostStatus) [][]string {
 			checks = append(checks, p.Check)
 		}
 		rows = append(rows, []string{
-			h.Name, h.Address.String(), stateOf(h), serial, fmt.Sprintf("%.32s", h.Version), left, strings.Join(h.Groups, ","), strings.Join(checks, ","),
+			h.Name, h.Address.String(), stateOf(h), serial, fmt.Sprintf("%.32s", h.Version), left, strings.Join(h.Groups, ","), settingsCell(h.Settings), strings.Join(checks, ","),
 		})
+	}
+	if !slices.ContainsFunc(hosts, func(h admin.HostStatus) bool { return h.Settings != nil }) {
+		column := slices.Index(rows[0], "SETTINGS")
+		for i, row := range rows {
+			rows[i] = slices.Delete(row, column, column+1)
+		}
 	}
 	return rows
 }

@@ -65,11 +65,17 @@ relays:
 firewall:
   inbound: []
 
-# The same, for the hosts of one group alone.
+# Keys of a host's own configuration, for each host whose files do not set them.
+settings:
+#  tun: {mtu: 1400}
+
+# Rules and settings for the hosts of one group alone.
 groups:
 #  files:
 #    inbound:
 #      - {proto: tcp, port: 445, group: render}
+#    settings:
+#      lanes: {stripe: true}
 `
 
 func writeFirstRules(tx *store.Tx, rules *policy.Rules) error {

@@ -25,45 +25,79 @@ type RulesFile struct {
 	Text []byte // UTF-8
 	// Force allows a change that would cut hosts off, and Test only checks the file.
 	Force, Test bool
+	// Revert takes the rules before the last change for Text. They stay the previous ones, so it can be repeated.
+	Revert bool
 }
 
 // SetRules checks a file against the fleet, and makes it the shared rules.
-func (a Admin) SetRules(ctx context.Context, f RulesFile) (head int64, warnings []string, err error) {
-	parsed, err := config.ParseSharedRules(f.Name, f.Text)
-	if err != nil {
-		return 0, nil, err
+func (a Admin) SetRules(ctx context.Context, f RulesFile) (change *RulesChange, err error) {
+	if _, err := config.ParseSharedRules(f.Name, f.Text); err != nil { // before any wait
+		return nil, err
 	}
 	if !f.Test { // the file would outrank any rules that a ledger has yet to bring
 		if err := a.AwaitSigning(ctx); err != nil {
-			return 0, nil, err
+			return nil, err
 		}
 	}
-	head, err = a.update(ctx, func(tx *store.Tx) error {
+	head, err := a.update(ctx, func(tx *store.Tx) error {
 		old, err := tx.Rules()
 		if err != nil {
 			return err
 		}
-		rules, err := resolve(tx, parsed)
-		if err == nil && !f.Force {
-			err = checkContinuity(tx, old, rules)
+		previous := store.PreviousRules{Text: old.Text}
+		if f.Revert {
+			if previous, err = previousRules(tx, old); err != nil {
+				return err
+			}
+			f.Text = []byte(previous.Text)
 		}
+		rules, err := f.check(tx, old)
 		if err != nil {
-			return fmt.Errorf("%s: %w", f.Name, err)
+			return err
 		}
-		rules.Text, rules.Changed = string(f.Text), old.Changed
-		if encoded, err := json.Marshal(rules); err != nil || len(encoded) > MaxRules {
-			return fmt.Errorf("%s: the rules take more than %d MiB", f.Name, MaxRules>>20)
-		}
-		if warnings, err = unknownGroups(tx, rules); err != nil || f.Test || reflect.DeepEqual(rules, old) {
+		if change, err = describeChange(tx, old, rules); err != nil || f.Test || reflect.DeepEqual(rules, old) {
 			return err
 		}
 		rules.Changed = a.later(old.Changed)
-		if err := putRules(tx, rules, f.Force); err != nil || f.Force {
+		previous.Before = rules.Changed
+		if err := cmp.Or(putRules(tx, rules, f.Force), tx.MergePreviousRules(previous)); err != nil || f.Force {
 			return err
 		}
 		return checkReplacementIsHeard(tx, old, rules)
 	})
-	return head, warnings, err
+	if err != nil {
+		return nil, err
+	}
+	change.Head = head
+	return change, nil
+}
+
+func previousRules(tx *store.Tx, present *policy.Rules) (store.PreviousRules, error) {
+	previous, err := tx.PreviousRules()
+	if err == nil && (previous.Before.IsZero() || !previous.Before.Equal(present.Changed)) {
+		err = errors.New("no earlier rules are on record: these are the first, or an older version has published them")
+	}
+	return previous, err
+}
+
+// check returns the rules that the file stands for, with the Changed of those in force.
+func (f RulesFile) check(tx *store.Tx, old *policy.Rules) (*policy.Rules, error) {
+	parsed, err := config.ParseSharedRules(f.Name, f.Text)
+	if err != nil {
+		return nil, err
+	}
+	rules, err := resolve(tx, parsed)
+	if err == nil && !f.Force {
+		err = cmp.Or(checkContinuity(tx, old, rules), checkSettings(tx, rules))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.Name, err)
+	}
+	rules.Text, rules.Changed = string(f.Text), old.Changed
+	if encoded, err := json.Marshal(rules); err != nil || len(encoded) > MaxRules {
+		return nil, fmt.Errorf("%s: the rules take more than %d MiB", f.Name, MaxRules>>20)
+	}
+	return rules, nil
 }
 
 // putRules refuses to drop a lighthouse whose ledger is the only one with a confirmed change.
@@ -155,6 +189,7 @@ func resolve(tx *store.Tx, s *config.SharedRules) (*policy.Rules, error) {
 		rules.TCP = append(rules.TCP, l)
 	}
 	addFirewall(rules, "", s.Firewall)
+	addSettings(rules, s)
 	for _, group := range slices.Sorted(maps.Keys(s.Groups)) {
 		if group == "" || group == "any" {
 			return nil, fmt.Errorf("groups: %q is not a group: put the rules for every host under firewall", group)
@@ -231,15 +266,19 @@ func unknownGroups(tx *store.Tx, rules *policy.Rules) (warnings []string, err er
 	for _, t := range tokens {
 		add(t.Groups)
 	}
+	var named []string
 	for _, set := range rules.Firewall {
-		named := []string{set.Group}
+		named = append(named, set.Group)
 		for _, r := range slices.Concat(set.Inbound, set.Outbound) {
 			named = append(named, r.Groups...)
 		}
-		for _, g := range named {
-			if !known[g] {
-				known[g], warnings = true, append(warnings, fmt.Sprintf("no host or token has the group %q", g))
-			}
+	}
+	for _, set := range rules.Settings {
+		named = append(named, set.Group)
+	}
+	for _, g := range named {
+		if !known[g] {
+			known[g], warnings = true, append(warnings, fmt.Sprintf("no host or token has the group %q", g))
 		}
 	}
 	return warnings, errors.Join(hostsErr, tokensErr)

@@ -45,6 +45,8 @@ type HostStatus struct {
 	Lighthouse bool               `json:"lighthouse"`
 	Revoked    bool               `json:"revoked"`
 	Problems   []protocol.Problem `json:"problems"`
+	// Settings is absent if the shared rules have none for it. Its State may also be SettingsPending or SettingsNotApplied.
+	Settings *protocol.Settings `json:"settings,omitempty"`
 }
 
 // census is one consistent reading of the database.
@@ -128,11 +130,15 @@ func (a Admin) Status(ctx context.Context) (*Status, error) {
 			s.Hosts = append(s.Hosts, c.describe(h))
 		}
 	}
-	slices.SortFunc(s.Hosts, func(a, b HostStatus) int {
-		return cmp.Or(units.CompareNames(a.Name, b.Name), a.Address.Compare(b.Address))
-	})
+	sortHosts(s.Hosts)
 	s.Problems = c.fleetProblems(ca)
 	return s, nil
+}
+
+func sortHosts(hosts []HostStatus) {
+	slices.SortFunc(hosts, func(a, b HostStatus) int {
+		return cmp.Or(units.CompareNames(a.Name, b.Name), a.Address.Compare(b.Address))
+	})
 }
 
 func (c *census) describe(h *store.Host) HostStatus {
@@ -142,6 +148,7 @@ func (c *census) describe(h *store.Host) HostStatus {
 		Revoked: h.ShutOut(), Problems: []protocol.Problem{},
 	}
 	r := c.reports[h.ID]
+	s.Settings = settingsOf(c.rules, h, r)
 	if r != nil {
 		s.Online, s.Serial, s.Version, s.Expires, s.LastSeen = r.Online && !h.ShutOut(), r.Serial, r.Version, r.Expires, r.Seen.UTC()
 	}

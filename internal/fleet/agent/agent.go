@@ -38,6 +38,10 @@ type Daemon interface {
 	Send(ctx context.Context, messages []gossip.Message)
 	Peers() []netip.Addr
 	Problems(ctx context.Context) []protocol.Problem
+	// AnyAnswers pings some peers once, after a handshake if need be.
+	AnyAnswers(ctx context.Context, peers []netip.Addr) bool
+	// Settings is State.DescribeSettings, with the keys that are not in force.
+	Settings() protocol.Settings
 }
 
 // Options says what to run.
@@ -87,6 +91,9 @@ type Agent struct {
 	// directed has the authorities that the lighthouses have told of since one last answered.
 	directed atomic.Pointer[[]config.HostPort]
 
+	// unsettled says that the policy may have other settings for this host, and tuned that those in force have changed.
+	unsettled, tuned chan struct{}
+
 	changed, written chan struct{}
 	lastWrite        atomic.Pointer[write]
 
@@ -103,6 +110,7 @@ func New(o Options) *Agent {
 	return &Agent{
 		Options: o, inbox: make(chan gossip.Message, maxQueued), pinged: make(chan netip.Addr, maxPinged),
 		synced: make(chan struct{}, 1), changed: make(chan struct{}, 1), written: make(chan struct{}, 1),
+		unsettled: make(chan struct{}, 1), tuned: make(chan struct{}, 1),
 		status: Status{Freshness: freshness, Holds: freshness <= gossip.Waiting}, directing: rate.NewLimiter(directionsRate, directionsRate),
 	}
 }
@@ -114,6 +122,7 @@ func (a *Agent) Run(ctx context.Context) {
 	all.Go(func() { a.gossip(ctx) })
 	all.Go(func() { a.followAuthority(ctx) })
 	all.Go(func() { a.seekDirections(ctx) })
+	all.Go(func() { a.followSettings(ctx) })
 	go func() { all.Wait(); stop() }()
 	a.storeSoon() // the disk may lack a certificate that was renewed for this start, or a policy that was handed over
 	a.keepStored(following)
@@ -198,6 +207,7 @@ func (a *Agent) take(ctx context.Context, u *protocol.Update, known *policy.Sign
 			a.storeSoon()
 		}
 	})
+	signal(a.unsettled)
 	return blocks, cmp.Or(err, ctx.Err())
 }
 

@@ -40,6 +40,8 @@ type State struct {
 	directedGrants policy.Grants
 	// blank says that the host has yet to catch up since it began with no stored state. It may have lost a policy that no other has.
 	blank bool
+	// tuning is nil only in a state that Decode has from an older program. Keep fills that in.
+	tuning *tuning
 }
 
 // stored is a State on disk, or in an upgrade.
@@ -52,6 +54,7 @@ type stored struct {
 	Refused     []byte         `json:"refused,omitempty"`
 	Blank       bool           `json:"blank,omitempty"`
 	Listed      policy.Holders `json:"listed,omitempty"`
+	Tuning      *tuning        `json:"settings,omitempty"`
 }
 
 // NewState returns the state in which a host joined, from its own files.
@@ -61,12 +64,12 @@ func NewState(c config.Fleet, certs []cert.Certificate) (*State, error) {
 		return nil, fmt.Errorf("fleet.policy: %w", err)
 	}
 	certs = pki.ByVersion(certs)
-	return &State{Policy: pinned, certs: certs, configured: pki.EncodeCerts(certs...), blank: true}, nil
+	return (&State{Policy: pinned, certs: certs, configured: pki.EncodeCerts(certs...), blank: true}).startingWithWanted(), nil
 }
 
 // Encode returns what Decode reads.
 func (s *State) Encode() []byte {
-	to := stored{Policy: s.Policy.Bytes, Certificate: s.certificate(), Replaces: s.configured, Kept: s.kept, KeptGrants: s.keptGrants, Blank: s.blank, Listed: s.listed}
+	to := stored{Policy: s.Policy.Bytes, Certificate: s.certificate(), Replaces: s.configured, Kept: s.kept, KeptGrants: s.keptGrants, Blank: s.blank, Listed: s.listed, Tuning: s.tuning}
 	if p := s.newerRefused(); p != nil {
 		to.Refused = p.Bytes
 	}
@@ -84,7 +87,7 @@ func Decode(data []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &State{configured: from.Replaces, blank: from.Blank, listed: from.Listed, keptGrants: from.KeptGrants}
+	s := &State{configured: from.Replaces, blank: from.Blank, listed: from.Listed, keptGrants: from.KeptGrants, tuning: from.Tuning}
 	if s.Policy, err = policy.Open(from.Policy, header.Key); err != nil {
 		return nil, err
 	}
@@ -169,7 +172,10 @@ func (s *State) Keep(before *State) *State {
 	if before.configured == s.configured {
 		next.certs = before.certs
 	}
-	return &next
+	if before.tuning == nil {
+		return next.startingWithWanted()
+	}
+	return next.tuned(before.tuning)
 }
 
 // IsStored reports whether the disk has this very state.

@@ -18,6 +18,9 @@ const (
 	// refusedRetry is for a host that the authority refuses, as a revoked one.
 	refusedRetry = time.Minute
 
+	// trialPoll is how often a host asks for news while it tries new settings.
+	trialPoll = time.Second
+
 	// problemsAge is how old the reported problems may get while updates keep coming.
 	problemsAge = 30 * time.Second
 	// Listing the problems walks every peer, so a hub gives it no more than this share of its time.
@@ -35,6 +38,8 @@ type session struct {
 	confirmed bool
 	// handedOn is the last stray policy that the authority has been given.
 	handedOn policy.Header
+	// trying says that the last request told of settings on trial. Such a request is not held, so that the outcome is soon known.
+	trying   bool
 	lookedUp []string // the host's own blocklist, as the authority last heard it
 
 	problems     []protocol.Problem
@@ -97,11 +102,22 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 	if err := cmp.Or(err, lookupErr); err != nil {
 		return err
 	}
+	if s.trying && !update.HasNews() {
+		s.awaitTuning(ctx)
+	}
 	// The request that confirms a change is not kept waiting.
 	if quiet := update.Policy == nil && update.Records == nil; quiet || time.Since(s.problemsAt) > problemsAge {
 		s.listProblems(ctx)
 	}
 	return nil
+}
+
+func (s *session) awaitTuning(ctx context.Context) {
+	select {
+	case <-s.tuned:
+	case <-time.After(trialPoll):
+	case <-ctx.Done():
+	}
 }
 
 // handOnStray has the authority sign a policy with what both say. It is left to the lighthouses, as every host hears of the same.
@@ -127,9 +143,10 @@ func (s *session) request(ctx context.Context, wait bool) (*policy.Signed, *prot
 	state, cfg, id := s.Daemon.InForce()
 	s.notACopy.Store(!s.witness.prepare(ctx, state))
 	r := state.report(s.Version)
-	r.Time = s.Now().UTC()
+	r.Time, r.Settings = s.Now().UTC(), s.Daemon.Settings()
+	s.trying = r.Settings.State == protocol.SettingsTrying
 	if written != nil && written.state == state { // or else the next report follows soon
-		r.Stored, r.Wait = written.err == nil, wait && s.confirmed
+		r.Stored, r.Wait = written.err == nil, wait && s.confirmed && !s.trying
 	}
 	r.Problems, r.Own = s.problems, describeOwn(s.Daemon.Own(), state.barred(cfg.PKI.Blocklist))
 	if err := s.client.Identify(ctx, id.Curve(), id.PrivateKey()); err != nil {

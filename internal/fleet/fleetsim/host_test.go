@@ -80,7 +80,7 @@ func (h *host) start() {
 }
 
 func (d *daemon) run() {
-	o := agent.Options{Daemon: d, Gate: d.gate, Dir: statedir.Dir(d.dir), Version: "sim", Log: d.logger(d.name), Network: d.process.dial}
+	o := agent.Options{Daemon: d, Gate: d.gate, Dir: statedir.Dir(d.dir), Version: "sim", Log: d.logger(d.name), Network: d.dial}
 	for d.load(o) != nil {
 		if !d.process.sleep(restartGap) {
 			return

@@ -168,13 +168,14 @@ func (w *world) setRules(named []*host) error {
 		text, names = text+fmt.Sprintf("  %s: [\"%s:4242\"]\n", h.name, h.machine.addr), append(names, h.name)
 	}
 	if err := w.command(func(ctx context.Context, a admin.Admin) error {
-		head, _, err := a.SetRules(ctx, admin.RulesFile{Name: "rules.yml", Text: []byte(text)})
-		if err == nil {
-			w.mu.Lock()
-			w.named = named
-			w.mu.Unlock()
+		change, err := a.SetRules(ctx, admin.RulesFile{Name: "rules.yml", Text: []byte(text)})
+		if err != nil {
+			return err
 		}
-		return published(ctx, a, head, err)
+		w.mu.Lock()
+		w.named = named
+		w.mu.Unlock()
+		return published(ctx, a, change.Head, nil)
 	}); w.report(err, "rules %d with %s", edition, strings.Join(names, " ")) != nil {
 		return err
 	}

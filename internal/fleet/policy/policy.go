@@ -65,6 +65,8 @@ type Rules struct {
 	// TCP says where hosts with no UDP connect to some of those.
 	TCP      []Lighthouse `json:"tcp,omitempty"`
 	Firewall []GroupRules `json:"firewall"`
+	// Settings has those for all hosts first.
+	Settings []GroupSettings `json:"settings,omitempty"`
 }
 
 // IsLighthouse reports whether the rules make a lighthouse of the host at an overlay address.

@@ -17,7 +17,9 @@ type section struct {
 }
 
 // sections are those that this program applies.
-var sections = []section{}
+var sections = []section{
+	{SectionSettings, func(r *Rules, groups []string) bool { return len(r.SettingsFor(groups)) > 0 }},
+}
 
 // KnownSections returns what a host reports.
 func KnownSections() (names []Section) {

@@ -60,6 +60,7 @@ type Sync struct {
 	Problems []Problem `json:"problems,omitempty"`
 	// Sections are those of the shared rules that the host's program applies.
 	Sections []policy.Section `json:"sections,omitempty"`
+	Settings Settings         `json:"settings,omitzero"`
 	// Own is absent if it would not fit.
 	Own *policy.Own `json:"own,omitempty"`
 	// Ledger is the Seq of the last Record that a lighthouse has stored. It is absent if the host keeps no ledger.

@@ -108,6 +108,7 @@ type Report struct {
 	Expires     time.Time          `json:"expires"`
 	Problems    []protocol.Problem `json:"problems,omitempty"`
 	Sections    []policy.Section   `json:"sections,omitempty"`
+	Settings    protocol.Settings  `json:"settings,omitzero"`
 	Own         *policy.Own        `json:"own,omitempty"`
 }
 

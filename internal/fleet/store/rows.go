@@ -141,6 +141,8 @@ func (tx *Tx) Merge(r Row, now time.Time) error {
 		return decodeTo(r, tx.mergeTrust)
 	case r.ID == rulesID:
 		return decodeTo[*policy.Rules](r, tx.MergeRules)
+	case r.ID == previousID:
+		return decodeTo(r, tx.MergePreviousRules)
 	case r.ID == blocklistID:
 		return decodeTo(r, tx.Block)
 	case r.ID == lapsesID:

@@ -1,0 +1,82 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"laneway/internal/fleet/protocol"
+)
+
+const (
+	// contactGap is the pause between two attempts at one contact.
+	contactGap = 500 * time.Millisecond
+	// otherWitnesses is how many peers are pinged beside the lighthouses.
+	otherWitnesses = 3
+)
+
+// contacts are the two ways by which a host can be told to go back to other settings.
+type contacts struct {
+	authority bool // by a new connection, on the underlay
+	peer      bool // through a tunnel
+}
+
+func (c contacts) without(other contacts) contacts {
+	return contacts{c.authority && !other.authority, c.peer && !other.peer}
+}
+
+func (c contacts) String() string {
+	switch {
+	case c.authority && c.peer:
+		return "the authority, a lighthouse or any other peer"
+	case c.authority:
+		return "the authority"
+	}
+	return "a lighthouse or any other peer"
+}
+
+// awaitContacts returns those of the wanted that answer within limit.
+func (a *Agent) awaitContacts(ctx context.Context, wanted contacts, limit time.Duration) (made contacts) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	persist := func(answers func(context.Context) bool) bool {
+		for ; ctx.Err() == nil; sleep(ctx, contactGap) {
+			if answers(ctx) {
+				return true
+			}
+		}
+		return false
+	}
+	var both sync.WaitGroup
+	both.Go(func() { made.authority = wanted.authority && persist(a.authorityAnswers) })
+	both.Go(func() { made.peer = wanted.peer && persist(a.peerAnswers) })
+	both.Wait()
+	return made
+}
+
+func (a *Agent) authorityAnswers(ctx context.Context) bool {
+	state, cfg, _ := a.Daemon.InForce()
+	client := protocol.NewClient(state.dialer(cfg, a.Network, a.authorities))
+	defer client.Close()
+	_, err := client.Hello(ctx)
+	_, refused := errors.AsType[*protocol.Refusal](err)
+	return err == nil || refused
+}
+
+func (a *Agent) peerAnswers(ctx context.Context) bool { return a.Daemon.AnyAnswers(ctx, a.witnesses()) }
+
+// witnesses returns the peers to ping.
+func (a *Agent) witnesses() []netip.Addr {
+	lighthouses := a.lighthouses()
+	others := slices.DeleteFunc(a.Daemon.Peers(), func(peer netip.Addr) bool { return slices.Contains(lighthouses, peer) })
+	return append(lighthouses, others[:min(len(others), otherWitnesses)]...)
+}
+
+// lighthouses leaves out the host itself.
+func (a *Agent) lighthouses() []netip.Addr {
+	state, cfg, id := a.Daemon.InForce()
+	return state.role(cfg, id).Lighthouses
+}
