@@ -41,7 +41,8 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 | [The night](night.md) | Where the main job's time goes at full size, and how the lab measures it |
 | [Repair](repair.md) | A transfer crosses as a stream, and the tunnel repairs its losses |
 | [The window](window-controller.md) | What paces a lane |
-| [Bulk in UDP](udp-bulk.md) | Which UDP flows get windows and repair, and why real-time ones do not |
+| [Bulk in UDP](udp-bulk.md) | Which UDP flows get windows and repair, and when real-time ones do |
+| [Changing rates](changing-rates.md) | Why lanes stay apart on paths that keep slowing and speeding up |
 | [One judge of queues](one-judge-of-queues.md), [loss by trial](loss-by-trial.md) | How a path's own jitter and loss are told from congestion |
 | [Striping](striping.md) | One connection on every path, as a switch |
 | [Threads](threading.md), [workers](workers.md) | One worker carries a batch from read to write, and few run |

@@ -70,7 +70,7 @@ The target of 70% is missed. One repair still doubles TCP's round trip, and only
 
 `rough/rates` draws each of 8 paths from 5 to 100 Mbit/s. One leg alone gets 90% of such a link in the model. Eight CUBIC transfers get 65% of the paths, which is 94% of what they get when each is put on its own with no tunnel. BBR gets 74% of that ideal.
 The scheduler moves a lane off each path that has turned slow, about 90 times in 14 s, so a path that turns fast is often empty. That is the main loss, and it is not the window's.
-On real daemons one run got 189 of 346 Mbit/s, which is no gain. Letting TCP keep a queue for the leg's peak rate gave CUBIC 3 points, and a four times longer wait one more. Neither was kept.
+On real daemons one run got 189 of 346 Mbit/s, which is no gain. Letting TCP keep a queue for the leg's peak rate gave CUBIC 3 points, and a four times longer wait one more. Neither was kept. [The moves were later stopped](changing-rates.md).
 
 ## On real daemons
 

@@ -94,6 +94,7 @@ type Scheduler struct {
 	byPath        map[*path.Path]*candidate
 	trains        []train
 	trials        trials
+	slumps        slumps
 	// The base has a vetting of its own, as it moves for another reason.
 	vetting, baseVetting vetting
 	// rtt and fastest are the rtt and prior of the last model, and site is the one at that round trip.
@@ -154,6 +155,7 @@ func (s *Scheduler) Penalties(lanes []Lane, now mono.Time) []float64 {
 func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (plan Plan) {
 	m := s.model(slices.Clone(lanes), now)
 	s.forget(stale)
+	s.slumps.watch(m)
 	if s.loaded = len(m.loaded); m.settled {
 		s.measure(m)
 		// Before any move, which would leave a lane's loss beside another path's evidence. Lanes on trial leave one look for each turn.
@@ -297,6 +299,9 @@ func (s *Scheduler) bestMove(m *model, lanes []int, ready []*candidate, turn boo
 			continue
 		}
 		for _, c := range ready {
+			if why == Slow && !m.free(c) && s.slumps.changeable(m.now) {
+				continue
+			}
 			if l.Striped && !m.free(c) { // its transfers have that path already
 				continue
 			}
@@ -339,7 +344,7 @@ func (s *Scheduler) apply(m *model, move Move) {
 	}
 	l := &m.lanes[move.Lane]
 	s.charge(m, *l, -1)
-	m.on[move.Lane].standing = 0
+	m.on[move.Lane].standing, m.on[move.Lane].height = 0, 0
 	for _, c := range s.candidates {
 		c.peak = 0
 		if !m.free(c) {

@@ -26,6 +26,8 @@ type candidate struct {
 	policed mono.Time
 	// peak is the most that a lane has carried here since any lane moved, or since it was throttled.
 	peak float64
+	// height is the most that its present lane has carried here since it last slumped.
+	height float64
 	// delay is the recent mean of the one-way delays of its small probes. There have been so many samples, the last at sampled.
 	delay   time.Duration
 	samples int

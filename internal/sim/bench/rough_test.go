@@ -20,3 +20,14 @@ func TestAFlowThatOverrunsItsPathTramplesNoOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPathIsLeftEmptyForASlowSecond(t *testing.T) {
+	t.Parallel()
+	var sum float64
+	for seed := range uint64(4) {
+		sum += windowed("rough/rates", 10*second).share(t, 1+seed)
+	}
+	if sum/4 < 100 {
+		t.Errorf("%.0f%% of what transfers get that stay on a path each", sum/4)
+	}
+}
