@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"laneway/internal/lab/night/plan"
+	"laneway/internal/qos"
 	"laneway/internal/sim/night"
 	"laneway/internal/sim/tcp"
 )
@@ -26,6 +27,7 @@ type options struct {
 	mbit, localMbit float64
 	phases          []string
 	verbose, bbr    bool
+	jobs            string
 	profile         string
 }
 
@@ -71,6 +73,9 @@ func command() *cobra.Command {
 	f.DurationVar(&n.Freeze, "freeze", 0, "each host stops for about this long at a time, a sixth of the time")
 	f.DurationVar(&n.Wait, "wait", 0, "each render host's daemon waits about this long for a core, over and over")
 	f.DurationVar(&n.Skew, "skew", 0, "the last path is this much longer than the first, each way")
+	f.BoolVar(&n.Guests.Artist, "artist", false, "an artist exchanges 4 Mbit/s of UDP with the first filer")
+	f.BoolVar(&n.Guests.Rush, "rush", false, "one more connection runs from a second into each phase until half of the jobs are done")
+	f.StringVar(&o.jobs, "class", "", "the jobs' class in the filers' rules, which make the artist interactive and the rush urgent")
 	f.BoolVarP(&o.verbose, "verbose", "v", false, "run only the first seed, with a timeline")
 	f.StringVar(&o.profile, "profile", "", "write a CPU profile to this file")
 	return cmd
@@ -83,6 +88,11 @@ func (o *options) run(out io.Writer) error {
 			return fmt.Errorf("the phases are %v, and %q is not one", plan.Bursts(), name)
 		}
 		o.night.Phases = append(o.night.Phases, plan.Phase(name))
+	}
+	if i := slices.IndexFunc(qos.Named(), func(c qos.Class) bool { return c.String() == o.jobs }); i >= 0 {
+		o.night.Guests.Jobs = qos.Named()[i]
+	} else if o.jobs != "" {
+		return fmt.Errorf("the classes are %v, and %q is not one", qos.Named(), o.jobs)
 	}
 	if o.bbr {
 		o.night.RivalsUse = tcp.BBR
@@ -132,6 +142,9 @@ func (o *options) report(out io.Writer, outcomes [][]night.Outcome) {
 			fmt.Fprintf(out, "%-7s %4d %5.1f %5.2f %5.2f %5.2f %5.1f %6.1f %5.1f %6.1f %5.0f %4.0f %6d %4d %4.2f %7.0f %9.0f %6d %5d\n",
 				r.Phase, o.night.Seed+uint64(i), r.Limit.Seconds(), over(r.Half), over(r.Most), over(r.Last), 100*r.Used, ms(r.Queue), 100*r.Dropped, 100*r.Resent,
 				ms(r.Call), ms(r.SlowCall), r.Stalls, r.Unfinished, r.Unevenness, r.RivalRate/1e6, r.Messages, r.Sends, r.Moves)
+			if g := o.night.Guests; g.Artist || g.Rush {
+				fmt.Fprintf(out, "        the artist loses %.2f%%, and its slowest 1%% wait %.1f ms; the rush gets %.1f Mbit/s\n", 100*r.ArtistLoss, ms(r.ArtistWait), r.RushRate/1e6)
+			}
 		}
 	}
 }

@@ -45,6 +45,7 @@ type Connection struct {
 // Flow is a connection's traffic during a sample, as inner packets.
 type Flow struct {
 	Connection
+	Class      string  `json:"class,omitempty"` // absent if no rule matches
 	Lane       int     `json:"lane"`            // the last that it used
 	Lanes      []int   `json:"lanes,omitempty"` // all that it takes in turn, if it is striped
 	Rate       float64 `json:"bits_per_second"`

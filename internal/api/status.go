@@ -22,7 +22,9 @@ type Status struct {
 	Pending []Pending `json:"pending"`
 	// Trunks lists those that have a crowd.
 	Trunks []Trunk `json:"trunks"`
-	Totals Totals  `json:"totals"`
+	// Classes is there if the host has traffic.classes.
+	Classes []Class `json:"classes,omitempty"`
+	Totals  Totals  `json:"totals"`
 	// Drops counts discarded packets since the start, with every reason present.
 	Drops map[string]uint64 `json:"drops"`
 	// Counters holds the other running totals, such as handshakes and failovers.
@@ -155,7 +157,8 @@ type Peer struct {
 	Software    Software     `json:"software"`
 	Version     string       `json:"version,omitempty"` // as a Laneway peer states it
 	Lighthouse  bool         `json:"lighthouse"`
-	Relay       netip.Addr   `json:"relay,omitzero"` // the relay's overlay address; absent when direct
+	Class       string       `json:"class,omitempty"` // by the first rule that covers all its traffic
+	Relay       netip.Addr   `json:"relay,omitzero"`  // the relay's overlay address; absent when direct
 	TCP         TCP          `json:"tcp,omitempty"`
 	Certificate Certificate  `json:"certificate"`
 	Tunnels     int          `json:"tunnels"` // above 1 only while one replaces another

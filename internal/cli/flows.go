@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -67,7 +68,7 @@ func drawSample(p *page, s *api.Sample) {
 	}
 	var flows, refusals, unanswered [][]span
 	for _, f := range s.Flows {
-		flows = append(flows, append(connectionRow(f.Connection), text(bold, flowLanes(f)), rate(f.Rate), textf(plain, "%.0f", f.PacketRate)))
+		flows = append(flows, append(connectionRow(f.Connection), text(bold, flowLanes(f)), rate(f.Rate), textf(plain, "%.0f", f.PacketRate), text(plain, f.Class)))
 	}
 	for _, r := range s.Refusals {
 		refusals = append(refusals, append(connectionRow(r.Connection),
@@ -76,11 +77,19 @@ func drawSample(p *page, s *api.Sample) {
 	for _, c := range s.Unanswered {
 		unanswered = append(unanswered, connectionRow(c))
 	}
-	section("No traffic.", flows, "PEER", "LANE", ">RATE", ">PACKETS/S")
+	section("No traffic.", flows, "PEER", "LANE", ">RATE", ">PACKETS/S", classTitle(s.Flows))
 	section("The firewall has refused nothing in the last 10 minutes.", refusals, "REFUSED", "REASON", ">PACKETS", ">LAST")
 	if len(unanswered) > 0 {
 		section("", unanswered, "UNANSWERED")
 	}
+}
+
+// classTitle is empty unless a flow has a class.
+func classTitle(flows []api.Flow) string {
+	if slices.ContainsFunc(flows, func(f api.Flow) bool { return f.Class != "" }) {
+		return "CLASS"
+	}
+	return ""
 }
 
 // flowLanes names a flow's lane, or all those of a striped one, as in 1-3,5.

@@ -33,7 +33,8 @@ means that they will open when the pair gets busy. HEARD is the time since the
 peer's last packet.
 
 A TRUNK is the paths to a group of peers, and is listed while many of them are
-busy. HOSTS share its BUDGET equally, and QUEUE is their mean wait on the way.
+busy. HOSTS share its BUDGET by class, and QUEUE is their mean wait on the way.
+With traffic.classes, each CLASS has a line, and a peer's ends with its own.
 
 With PEER, a name or an overlay address, watch its traffic for half a second and
 say what limits it, with the fix. Then show each lane and the latest moves.
@@ -73,6 +74,7 @@ func drawStatus(p *page, s *api.Status, peers []api.Peer) {
 	p.line()
 	drawLinks(p, s.Host.Links)
 	drawTrunks(p, s.Trunks)
+	drawClasses(p, s.Classes)
 	drawHealth(p, s.Health)
 	p.line()
 	var troubled, others [][]span
@@ -145,7 +147,7 @@ func peerRow(peer api.Peer) []span {
 	} else if peer.TCP != "" {
 		path = text(iffy, overTCP(peer))
 	}
-	note := text(dim, "")
+	note := text(dim, peer.Class)
 	switch {
 	case peer.Silent && peer.Forbidden == "":
 		note = text(bad, "silent")

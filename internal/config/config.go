@@ -33,6 +33,7 @@ type Config struct {
 	Logging         Logging
 	Stats           Stats
 	Lanes           Lanes
+	Traffic         Traffic
 	Control         Control
 	LocalAPI        LocalAPI
 	State           State

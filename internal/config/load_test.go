@@ -12,6 +12,8 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"laneway/internal/qos"
 )
 
 // The least that loads without a warning. It goes last, so that line numbers count from a test's own text.
@@ -114,6 +116,7 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 		Logging: Logging{slog.LevelDebug, true, true, "15:04"},
 		Stats:   Stats{StatsPrometheus, 10 * time.Second, "127.0.0.1:2003", "udp", "p", "127.0.0.1:9242", "/metrics", "n", "s", true, true, []string{"files-*"}},
 		Lanes:   Lanes{16, true, OpenAlways, PortRange{50000, 50127}, true, true, true, Links{[]string{"wg0"}, []string{"eth1", "wwan*"}, []string{"eth0.7"}}, NAT{200, 0}},
+		Traffic: Traffic{[]ClassRule{{Rule{Proto: ProtoTCP, Ports: PortRange{2049, 2049}, Groups: []string{"render"}}, qos.Bulk}}},
 		Control: Control{"/run/x.sock"},
 		LocalAPI: LocalAPI{
 			Control: LocalSocket{Path: "/run/c.sock", Group: "ops"},
@@ -194,7 +197,7 @@ func TestConfigAsPeopleWriteIt(t *testing.T) {
 }
 
 func TestErrorsNameThePlaceAndCause(t *testing.T) {
-	const caps = "listen:\n  rate_caps:\n  - "
+	const caps, classes = "listen:\n  rate_caps:\n  - ", "traffic:\n  classes:\n  - "
 	for text, want := range map[string]string{
 		"listen: {dscp: 184}": "listen.dscp: expected inherit, a name such as ef",
 
@@ -205,6 +208,15 @@ func TestErrorsNameThePlaceAndCause(t *testing.T) {
 		caps + "{range: '::/0', rate: 1Mbit, rate: 2Mbit}": "given twice in one cap",
 		caps + "{rate: 1 Mbit}":                            "range is missing",
 		caps + "{range: ['::/0', '::1/0'], rate: 1Mbit}":   "::/0 has a cap already",
+
+		classes + "{group: a}":                        "c.yml:3: traffic.classes[0]: class is missing",
+		classes + "{group: a, class: fast}":           "expected one of bulk, interactive, normal, urgent",
+		classes + "{grup: a, class: bulk}":            "c.yml:3: traffic.classes[0].grup: unknown key",
+		classes + "{group: , class: bulk}":            "group: is empty, which would match everything",
+		classes + "{groups: [], class: bulk}":         "groups: is empty",
+		classes + "{host: [a, b], class: bulk}":       "traffic.classes[0].host: expected",
+		classes + "{port: 70000, class: bulk}":        "traffic.classes[0].port",
+		classes + "{port: 1, port: 2, class: urgent}": "given twice in one rule",
 
 		"\ncipher: rot13":               `c.yml:2: cipher: expected one of aes, chachapoly, got "rot13"`,
 		"lanes:\n  count: 65":           `c.yml:2: lanes.count: expected a whole number from 0 to 64, got "65"`,

@@ -16,13 +16,15 @@ var ruleFields = []string{"proto", "port", "code", "host", "group", "groups", "c
 // ruleRemarks are the fields that people add to a rule for each other, and that mean nothing.
 var ruleRemarks = []string{"comment", "description", "desc", "note", "name"}
 
+var protocol = choice(map[string]Proto{"any": ProtoAny, "tcp": ProtoTCP, "udp": ProtoUDP, "icmp": ProtoICMP})
+
 func rule(v value) (Rule, error) {
 	o, err := narrowingObject(v, "rule", ruleFields...)
 	if err != nil {
 		return Rule{}, err
 	}
 	var r Rule
-	required(o, "proto", &r.Proto, choice(map[string]Proto{"any": ProtoAny, "tcp": ProtoTCP, "udp": ProtoUDP, "icmp": ProtoICMP}))
+	required(o, "proto", &r.Proto, protocol)
 	readPorts(o, &r)
 
 	listed := listsPeers(o.fields["host"]) || listsPeers(o.fields["cidr"])

@@ -162,6 +162,7 @@ func settings(c *Config) []setting {
 		live("lanes.nat.sessions", &c.Lanes.NAT.Sessions, integer(0, 65535)),
 		live("lanes.nat.scan", &c.Lanes.NAT.Scan, integer(0, 64512)),
 		fixed("lanes.ports", &c.Lanes.Ports, lanePorts),
+		live("traffic.classes", &c.Traffic.Classes, listOf(classRule)),
 		fixed("control.socket", &c.Control.Socket, text),
 		fixed("state.dir", &c.State.Dir, text),
 

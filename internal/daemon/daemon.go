@@ -110,6 +110,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		InheritDSCP: cfg.Listen.DSCP.Inherit,
 	})
 	p.plane.SetCaps(cfg.Listen.RateCaps)
+	p.firewall.SetClasses(cfg.Traffic.Classes)
 	p.fitMemory()
 	p.tables = bound.NewReporter(log.Logger, &p.plane.Overflows, &p.control.inbox.overflows, p.firewall.Overflows(), p.dns.Overflows())
 	p.mesh, err = mesh.New(mesh.Options{

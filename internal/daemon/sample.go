@@ -65,7 +65,7 @@ func (b *backend) addSample(s *api.Status, w *rawSample, chosen bool) {
 			sample.Relayed = append(sample.Relayed, api.Relayed{PeerAddr: p.Addrs[0], Target: key.Target, Outbound: key.Outbound, Rate: rate, PacketRate: packetRate})
 		default:
 			sample.Flows = append(sample.Flows, api.Flow{
-				Connection: describeFlow(key.Flow, key.Outbound, p.Name, key.Peer), Lane: count.Lane, Lanes: count.Stripe(),
+				Connection: describeFlow(key.Flow, key.Outbound, p.Name, key.Peer), Class: className(key.Class), Lane: count.Lane, Lanes: count.Stripe(),
 				Rate: rate, PacketRate: packetRate,
 			})
 		}

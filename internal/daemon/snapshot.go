@@ -63,11 +63,13 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 		return nil, err
 	}
 	peers := describePeers(make([]api.Peer, 0, len(read)+len(unread)), read, now)
+	addPeerClasses(peers, read, p.firewall)
 	for len(unread) > 0 {
 		if err := p.control.call(ctx, readSome); err != nil {
 			return nil, err
 		}
 		peers = describePeers(peers, read, now)
+		addPeerClasses(peers, read, p.firewall)
 	}
 	slices.SortFunc(peers, func(a, b api.Peer) int {
 		return cmp.Or(units.CompareNames(a.Name, b.Name), a.Addrs[0].Compare(b.Addrs[0]))
@@ -82,7 +84,9 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 	s.Host.Links = describeLinks(links, s.Peers)
 	s.Host.NAT = describeNAT(nat, b.settings.current.Load().cfg)
 	addMesh(s, stats)
-	addPlane(s, p.plane.Stats())
+	carried := p.plane.Stats()
+	addPlane(s, carried)
+	s.Classes = describeClasses(b.settings.current.Load().cfg, &carried)
 	s.Trunks = describeTrunks(p.plane.Trunks(now))
 
 	rules := p.firewall.Stats()

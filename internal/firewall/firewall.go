@@ -52,6 +52,7 @@ func (v Verdict) String() string {
 // Firewall filters the packets of all tunnels. It is safe for concurrent use.
 type Firewall struct {
 	policy    atomic.Pointer[policy]
+	classes   atomic.Pointer[classRules] // nil until there has been a rule
 	flows     conntrack
 	refusals  refusals
 	departed  departed

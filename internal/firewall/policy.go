@@ -63,9 +63,10 @@ func newPolicy(cfg config.Firewall, own cert.Certificate, cas []cert.Certificate
 	}
 	for dir, rules := range [][]config.Rule{Inbound: cfg.Inbound, Outbound: cfg.Outbound} {
 		for i, r := range rules {
-			if err := p.rules[dir].add(r, defaultLocal); err != nil {
-				return nil, fmt.Errorf("firewall.%v[%d]: %w", Direction(dir), i, err)
+			if r.Ports.First > r.Ports.Last {
+				return nil, fmt.Errorf("firewall.%v[%d]: port range %d-%d runs backwards", Direction(dir), i, r.Ports.First, r.Ports.Last)
 			}
+			p.rules[dir].add(r, defaultLocal)
 		}
 	}
 	return p, nil

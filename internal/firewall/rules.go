@@ -1,7 +1,6 @@
 package firewall
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 
@@ -62,10 +61,7 @@ type locals struct {
 	networks networks[services]
 }
 
-func (s *ruleSet) add(r config.Rule, defaultLocal []netip.Prefix) error {
-	if r.Ports.First > r.Ports.Last {
-		return fmt.Errorf("port range %d-%d runs backwards", r.Ports.First, r.Ports.Last)
-	}
+func (s *ruleSet) add(r config.Rule, defaultLocal []netip.Prefix) {
 	var local []netip.Prefix // empty means any
 	switch {
 	case r.LocalCIDR.IsValid():
@@ -87,7 +83,6 @@ func (s *ruleSet) add(r config.Rule, defaultLocal []netip.Prefix) error {
 			}
 		}
 	}
-	return nil
 }
 
 func (m *remotes) branches(r *config.Rule) (found []*locals) {

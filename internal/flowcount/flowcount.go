@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"laneway/internal/packet"
+	"laneway/internal/qos"
 	"laneway/internal/wire"
 )
 
@@ -23,6 +24,7 @@ type Key struct {
 	packet.Flow
 	Peer     netip.Addr
 	Outbound bool
+	Class    qos.Class
 	// Target is set only for relay frames, and is the host at their far end.
 	Target netip.Addr
 }

@@ -8,6 +8,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
+	"laneway/internal/qos"
 	"laneway/internal/trunk"
 	"laneway/internal/wire"
 )
@@ -69,7 +70,7 @@ func (w *trunkWatch) balance(now mono.Time) {
 	}
 	w.looked = now
 	i := slices.IndexFunc(w.lanes, func(l *lane) bool {
-		return l.load.Bulk > 0 && l.working(now) && w.host.Rand.Float64() < movesPerSecond(l.Window().Weight)*span.Seconds()
+		return l.load.Bulk > 0 && l.working(now) && w.host.Rand.Float64() < movesPerSecond(l.Window())*span.Seconds()
 	})
 	if i < 0 || w.host.faultyPaths.recent(now) {
 		return
@@ -86,11 +87,12 @@ func (w *trunkWatch) balance(now mono.Time) {
 	}
 }
 
-func movesPerSecond(weight float64) float64 {
-	if weight >= 1 {
+// movesPerSecond is 0 for an urgent lane. It is what crowds its path, so it is the others that leave.
+func movesPerSecond(w plane.Window) float64 {
+	if w.Weight >= 1 || w.Class == qos.Urgent {
 		return 0
 	}
-	return max(moveRate*(-math.Log(weight)-moveBelow), exploreRate)
+	return max(moveRate*(-math.Log(w.Weight)-moveBelow), exploreRate)
 }
 
 // followMove proves the choice that is the first to answer, and then takes it.

@@ -38,6 +38,11 @@ func own(s *api.Status) []sample {
 	counter("packets", "Data packets carried.", s.Totals.RxPackets, rx)
 	counter("bytes", "Data bytes carried.", s.Totals.TxBytes, tx)
 	counter("bytes", "Data bytes carried.", s.Totals.RxBytes, rx)
+	for _, c := range s.Classes {
+		const help = "Inner bytes, by class. Those received are only of transfers."
+		counter("class_bytes", help, c.TxBytes, label{"class", c.Name}, tx)
+		counter("class_bytes", help, c.RxBytes, label{"class", c.Name}, rx)
+	}
 	for _, reason := range slices.Sorted(maps.Keys(s.Drops)) {
 		counter("drops", "Packets discarded, by reason.", s.Drops[reason], label{"reason", reason})
 	}

@@ -49,6 +49,7 @@ type Flow struct {
 	share             uint32 // its number among the light flows that have been dealt out
 	sent              uint8  // packets, up to exchangePackets
 	stream, opens     bool
+	precious          bool    // see SetPrecious
 	early, wasHeavy   bool    // see Placer.Repairable
 	bulk              bool    // see CountBulk
 	unrepaired, mixed bool    // see CountUnrepaired
@@ -62,11 +63,17 @@ func (f *Flow) Count(bytes, packets int) {
 	f.packets += packets
 }
 
+// Unreviewed returns the bytes that Count has been given since the flow was last placed.
+func (f *Flow) Unreviewed() int { return f.bytes }
+
 // CountCall says that some bytes, which Count has been given, were a TCP segment with PSH, shorter than FullSegment. A transfer has more to send than that.
 func (f *Flow) CountCall(bytes int) { f.calls += bytes }
 
 // CountBulk says that what the flow is about to send is part of a transfer, however little it is. That makes it heavy.
 func (f *Flow) CountBulk() { f.bulk = true }
+
+// SetPrecious says whether a new connection is worth a stream from its first full segment, even outside a crowd.
+func (f *Flow) SetPrecious(precious bool) { f.precious = precious }
 
 // CountUnrepaired says that what the flow is about to send may stay lost if it is, being neither TCP nor a stream.
 // A mixed flow is all the light ones of a relayed pair, so its rate says nothing of any one of them.

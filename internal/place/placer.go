@@ -225,7 +225,7 @@ func (p *Placer) Foresee(f *Flow, now mono.Time) {
 	}
 	if p.heldBack.Load() && p.Rushed(now) {
 		f.CountBulk()
-	} else if !f.early && now < p.crowdExpected.Get() {
+	} else if !f.early && (f.precious || now < p.crowdExpected.Get()) {
 		f.early, f.due = true, 0
 	}
 }

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/firewall"
 	"laneway/internal/mono"
 	"laneway/internal/offload"
 	"laneway/internal/packet"
+	"laneway/internal/qos"
 	"laneway/internal/repair"
 	"laneway/internal/shape"
 	"laneway/internal/wire"
@@ -35,6 +37,7 @@ type capped struct {
 	fragments bool
 	backlog   *backlog
 	peer      netip.Addr
+	class     qos.Class
 	queue     *Ingress
 	relay     *cappedFrames
 	channel   uint8
@@ -174,7 +177,8 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 	if t.suspect.Load() { // it will come back past its gate
 		o.noteStranded(q, it, now)
 	}
-	batch := capped{backlog: f.backlog, peer: t.addrs[0], queue: q, stale: mono.Never}
+	o.plane.cfg.Firewall.Classify(&f.classed, firewall.Outbound, &it.Info, t.filter)
+	batch := capped{backlog: f.backlog, peer: t.addrs[0], class: f.classed.Class, queue: q, stale: mono.Never}
 	if it.Info.FirstFragment || it.Info.LaterFragment {
 		batch.packets, batch.fragments = [][]byte{slices.Clone(raw)}, true
 		o.datagram = cappedDatagram{batch, f, it.Info.FragID, int(c.Rate/8*shape.Grace.Seconds()) - len(raw), now}
@@ -238,7 +242,7 @@ func sizeOf(packets [][]byte) (size int) {
 func (w *writer) enqueue(batch capped, now mono.Time) {
 	p := w.plane
 	w.capping.Settle() // what has passed comes first
-	if due := p.timers.caps.Push(batch.backlog, batch.peer, batch, sizeOf(batch.packets), batch.stale, now); due != mono.Never {
+	if due := p.timers.caps.Push(batch.backlog, batch.peer, batch.class, batch, sizeOf(batch.packets), batch.stale, now); due != mono.Never {
 		w.capping.Queued(batch.backlog.Cap())
 		p.cfg.Alarm(due)
 	} else {

@@ -151,6 +151,9 @@ func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time
 			reply = packet.AppendReject(make([]byte, offload.HeaderLen), b, info)
 		}
 	case p.cfg.Device:
+		if in.stream != nil {
+			p.cfg.Firewall.Classify(&in.stream.Classed, firewall.Inbound, info, t.filter)
+		}
 		return true
 	default:
 		t.peer.dropping.end()
@@ -225,7 +228,8 @@ func (in *Inbound) write(r *run, now mono.Time) {
 		in.delivered.Writes++
 		in.delivered.ports |= r.flow.PortBit()
 		if counts := in.plane.flowCounts.Load(); counts != nil {
-			counts.Add(flowcount.Key{Flow: r.flow, Peer: r.lane.tunnel.addrs[0]}, r.lane.number, r.packets, packetLen(r.Parts))
+			class := in.plane.cfg.Firewall.ClassOf(firewall.Inbound, r.flow, r.lane.tunnel.filter)
+			counts.Add(flowcount.Key{Flow: r.flow, Peer: r.lane.tunnel.addrs[0], Class: class}, r.lane.number, r.packets, packetLen(r.Parts))
 		}
 	}
 	t := r.lane.tunnel

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"laneway/internal/bound"
+	"laneway/internal/firewall"
 	"laneway/internal/fragment"
 	"laneway/internal/mono"
 	"laneway/internal/packet"
 	"laneway/internal/place"
+	"laneway/internal/qos"
 	"laneway/internal/repair"
 	"laneway/internal/stripe"
 	"laneway/internal/tail"
@@ -60,6 +62,10 @@ type flow struct {
 	turn     int            // counts its batches, for touchStripe
 	floor    stripe.Floor
 	carried  packet.Carried // of a UDP flow
+	// classed is by this host's rules, and told what the peer last said of its stream.
+	classed firewall.Classed
+	told    qos.Class
+	tcp     bool
 
 	generation uint64
 	wait       wire.Wait // not zero while the last move may be draining

@@ -11,6 +11,7 @@ import (
 	"laneway/internal/offload"
 	"laneway/internal/packet"
 	"laneway/internal/place"
+	"laneway/internal/qos"
 	"laneway/internal/tail"
 	"laneway/internal/wire"
 )
@@ -248,7 +249,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		f.place.CountCall(len(it.Data))
 	}
 	if counts := o.plane.flowCounts.Load(); counts != nil {
-		counts.Add(flowcount.Key{Flow: key, Peer: t.addrs[0], Outbound: true}, f.laneInTurn(), it.Segments(), len(it.Data))
+		counts.Add(flowcount.Key{Flow: key, Peer: t.addrs[0], Outbound: true, Class: qos.Agree(f.classed.Class, f.told)}, f.laneInTurn(), it.Segments(), len(it.Data))
 	}
 	if f.place.Heavy() && it.IsFin() {
 		t.placer.End(&f.place, now)
@@ -378,6 +379,12 @@ func (f *flow) chooseLane(t *Tunnel, now mono.Time) int {
 
 // review lets f change leg before its packet it, which it returns at its new address.
 func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mono.Time) *item {
+	f.tcp = key.Proto == packet.TCP
+	o.plane.cfg.Firewall.Classify(&f.classed, firewall.Outbound, &it.Info, t.filter)
+	if f.classed.Judged() {
+		o.plane.streams.out.Count(f.classed.Class, f.place.Unreviewed())
+		f.place.SetPrecious(f.classed.Class == qos.Urgent)
+	}
 	if it.Info.TCPFlags&packet.SYN != 0 {
 		f.place.Opens()
 	}

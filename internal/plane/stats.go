@@ -5,6 +5,7 @@ import (
 
 	"laneway/internal/firewall"
 	"laneway/internal/flowcount"
+	"laneway/internal/qos"
 )
 
 // Drop is a reason for discarding a packet.
@@ -124,6 +125,8 @@ type Stats struct {
 	StreamBytesOut, StreamBytesIn int
 	// Repaired counts the datagrams that were sent in place of lost ones.
 	Repaired uint64
+	// Sent has the inner bytes of each class, and Received those of its streams.
+	Sent, Received [qos.Count]uint64
 }
 
 // Stats may be called from any goroutine.
@@ -149,6 +152,7 @@ func (p *Plane) Stats() Stats {
 	channels, heldFrames := p.frameGuard.Size()
 	s.InboundFlows, s.HeldBytes = s.InboundFlows+channels, s.HeldBytes+heldFrames
 	s.StreamBytesOut, s.StreamBytesIn, s.Repaired = p.streams.kept.Used(), p.streams.held.Used(), p.streams.repaired.Load()
+	s.Sent, s.Received = p.streams.out.Bytes(), p.streams.in.Bytes()
 	s.HeldPackets, s.Trunks = p.timers.held(), p.streams.trunks.Len()
 	return s
 }

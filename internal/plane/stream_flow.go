@@ -8,6 +8,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/packet"
 	"laneway/internal/place"
+	"laneway/internal/qos"
 	"laneway/internal/repair"
 	"laneway/internal/stripe"
 	"laneway/internal/train"
@@ -57,7 +58,15 @@ func (s *sender) continues(from *sender) bool {
 func (f *flow) startsStream(it *item, leg *sender, now mono.Time) bool {
 	tcp := it.Info.Proto == packet.TCP && len(it.Data) >= place.FullSegment && it.SegmentLen() >= minSlice
 	udp := it.Info.Proto == packet.UDP && (f.carried.Reliable() || now < leg.lane.overrun.Get()) && it.SegmentLen() >= fullDatagram
-	return (tcp || udp) && leg.lane.tunnel.placer.Repairable(&f.place, now) && leg.takesStreams() && leg.lane.tunnel.peer.streams.pressure() < beginBelow
+	return (tcp || udp) && f.repairable(leg, now) && leg.takesStreams() && leg.lane.tunnel.peer.streams.pressure() < beginBelow
+}
+
+// repairable reports whether f is worth a stream. If it is interactive it must never wait for a repair, unless TCP would have it wait longer.
+func (f *flow) repairable(leg *sender, now mono.Time) bool {
+	if qos.Agree(f.classed.Class, f.told) == qos.Interactive {
+		return f.place.Heavy() && f.tcp
+	}
+	return leg.lane.tunnel.placer.Repairable(&f.place, now)
 }
 
 // SetOverrun has any heavy UDP flow on l begin a stream, until a time.
@@ -96,7 +105,7 @@ func (f *flow) streamOver(now mono.Time) bool {
 func (o *Outbound) moveStream(f *flow, leg *sender, now mono.Time) bool {
 	streams := &f.tunnel.peer.streams
 	over := !leg.continues(f.leg) || !leg.takesStreams()
-	light, short := !leg.lane.tunnel.placer.Repairable(&f.place, now), streams.pressure() > endAbove
+	light, short := !f.repairable(leg, now), streams.pressure() > endAbove
 	o.lockStreams(streams)
 	defer o.lockStreams(nil)
 	over = over || f.streamOver(now) && !f.stream.Draining(now)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/qos"
 	"laneway/internal/repair"
 	"laneway/internal/trunk"
 	"laneway/internal/window"
@@ -214,6 +215,7 @@ type Window struct {
 	InFlight int
 	// Weight is as in trunk.Claim.
 	Weight float64
+	Class  qos.Class
 	// Repaired counts the datagrams that all the lane's legs have sent in place of lost ones.
 	Repaired uint64
 }
@@ -229,6 +231,7 @@ func (l *Lane) Window() Window {
 	for _, s := range append([]*sender{main}, main.others()...) {
 		if lw := s.window.Load(); lw != nil && (!w.Open || lw.Window.Rate() > w.Rate()) {
 			w.Controller, w.Open, w.InFlight, w.Weight = lw.Window, true, lw.InFlight(), lw.claim.Weight()
+			w.Class = lw.claim.Class
 		}
 	}
 	return w

@@ -32,6 +32,8 @@ func (f *flow) spreadStream(now mono.Time) {
 		}
 	}
 	f.stream.Use(subflows, now)
+	f.stream.SetClass(f.classed.Class)
+	f.told = f.stream.Told()
 }
 
 // reviewFloor keeps a BBR transfer, whose flow has a stream, from seeing a round trip that is too short for its longest lane.

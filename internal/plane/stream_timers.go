@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"laneway/internal/mono"
+	"laneway/internal/qos"
 	"laneway/internal/repair"
 	"laneway/internal/timer"
 )
@@ -18,6 +19,7 @@ type hostStreams struct {
 	repaired   atomic.Uint64
 	timers     streamTimers
 	trunks     hostTrunks
+	out, in    qos.Direction
 }
 
 // streamTimers is when legs must next send chunks or an Ack. Its lock is never held while one does.

@@ -50,6 +50,8 @@ func (lw *legWindow) acknowledge(a *readAck) {
 // planRationed fills b with what the leg may send. It has a turn of some size, or with 0 has none.
 func (lw *legWindow) planRationed(b *plannedBatch, size int, now mono.Time) (next mono.Time) {
 	ration := lw.claim.Ration(now)
+	lw.claim.Class = lw.Classify(ration.InTurns)
+	lw.SetRank(lw.sender.lane.tunnel.plane.streams.out.Rank(lw.claim.Class, now))
 	lw.Trains.Follow(ration.Rate, ration.Train, ration.InTurns, size)
 	lw.SetCrowded(lw.streams().crowded.Load(), now)
 	next = lw.Plan(&b.Batch, lw.sender.mtu(), now)
@@ -96,6 +98,10 @@ func (in *Inbound) grant(seq uint64, asks, marked bool, now mono.Time) {
 	a := trunk.Arrival{Bytes: len(d.body), Lost: lost * window.Datagram, Truncated: truncated * window.Datagram}
 	if a.Late, a.Timed = in.lastChunk.Late(int64(d.stamp)); d.chunk&wire.ChunkQueued != 0 {
 		a.Waiting = ps.from.Len()
+	}
+	if c := &in.stream.Classed; c.Judged() {
+		a.Class, acks.Rank = c.Class.Served(), wire.StreamRank{Stream: uint32(in.generation), Rank: in.plane.streams.in.Rank(c.Class, now)}
+		in.plane.streams.in.Count(c.Class, a.Bytes)
 	}
 	acks.Grant = in.plane.streams.trunks.Arrived(&ps.trunk, a, now)
 }

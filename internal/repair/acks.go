@@ -19,8 +19,9 @@ const (
 
 // Acks is what the receiver of a leg has to acknowledge, and when. Its zero value has nothing.
 type Acks struct {
-	// Grant goes with each.
+	// Grant and Rank go with each.
 	Grant wire.Grant
+	Rank  wire.StreamRank
 
 	came    ranges
 	newest  uint64
@@ -99,7 +100,7 @@ func (a *Acks) Crowded() bool { return a.breaks >= wire.MaxAckRanges/3 }
 func (a *Acks) Append(b []byte, lane uint8, leg uint16, now mono.Time) []byte {
 	ack := wire.Ack{
 		Lane: lane, Leg: leg, Newest: uint32(a.newest), Arrived: int64(a.arrived), Held: max(0, now.Sub(a.arrived)),
-		Marked: a.marked, Stream: a.stream, Reached: a.reached, Ranges: a.came, Grant: a.Grant,
+		Marked: a.marked, Stream: a.stream, Reached: a.reached, Ranges: a.came, Grant: a.Grant, Rank: a.Rank,
 	}
 	a.stream, a.reached, a.breaks, a.sent, a.due = 0, 0, 0, now, 0
 	return ack.Append(b)

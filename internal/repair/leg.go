@@ -25,8 +25,9 @@ type Leg struct {
 	// Wake asks for a call of Plan.
 	Wake func(now mono.Time)
 
-	counts Counts
-	pacing pacing
+	counts  Counts
+	pacing  pacing
+	classes legClasses
 	// turns has the streams that may have something to send. The first has had served bytes of its turn.
 	turns  fifo[*subflow]
 	served int
@@ -64,7 +65,8 @@ func (l *Leg) InFlight() int { return l.inFlight }
 func (l *Leg) enlist(sub *subflow) {
 	if !sub.listed {
 		sub.listed = true
-		if l.turns.push(sub); l.favours(sub) {
+		l.classes.note(sub.stream)
+		if l.turns.push(sub); l.favours(sub) || l.goesFirst(sub.stream) {
 			l.promote(0)
 		}
 	}
@@ -150,6 +152,13 @@ func (l *Leg) fill(b *Batch, mtu int, now mono.Time) (next mono.Time) {
 			l.held = append(l.held, l.endTurn())
 			continue
 		}
+		stride := s.stride(mtu)
+		whole := l.quantum(stride)
+		quantum := l.weighed(s, whole)
+		if quantum < whole && l.sitsOut(sub, quantum) {
+			l.turns.push(l.endTurn())
+			continue
+		}
 		room, paced := left, mono.Never
 		if room <= 0 {
 			room, paced = l.room(now)
@@ -167,8 +176,6 @@ func (l *Leg) fill(b *Batch, mtu int, now mono.Time) (next mono.Time) {
 			l.held, next = append(l.held, l.endTurn()), min(next, now.Add(granularity/2))
 			continue
 		}
-		stride := s.stride(mtu)
-		quantum := l.quantum(stride)
 		bytes := max(1, (min(room, quantum-l.served)+stride-1)/stride) * stride
 		if l.pacing == byTrains && bytes >= room {
 			bytes = s.wholeWrites(bytes)
@@ -179,6 +186,7 @@ func (l *Leg) fill(b *Batch, mtu int, now mono.Time) (next mono.Time) {
 		case burst != nil:
 			l.launch(burst, now)
 			sub.taken, left = sub.taken+burst.Size, left-burst.Size
+			sub.overdrawn = max(0, l.served-quantum)
 			if l.served >= quantum || l.turns.len() == 1 || l.pacing == byTrains && left <= 0 {
 				l.requeue()
 			}

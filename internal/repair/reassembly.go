@@ -5,6 +5,7 @@ import (
 	"sort"
 	"sync"
 
+	"laneway/internal/firewall"
 	"laneway/internal/mono"
 	"laneway/internal/wire"
 )
@@ -32,6 +33,8 @@ type Reassembly struct {
 	// The lock is held from Arrive until the device has the packets, as the stream's next bytes may come by another leg.
 	sync.Mutex
 	Reader
+	// Classed is for the caller.
+	Classed firewall.Classed
 
 	share *Share
 	paid  int // for what it has grown by, beside its spans' buffers

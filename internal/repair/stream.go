@@ -9,6 +9,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/offload"
 	"laneway/internal/packet"
+	"laneway/internal/qos"
 	"laneway/internal/window"
 	"laneway/internal/wire"
 )
@@ -75,6 +76,9 @@ type Stream struct {
 	Urgency Urgency
 	// Retries belongs to the thread that reads the flow, and needs no lock.
 	Retries Retries
+
+	// class is by the sender's rules, and told by the receiver's.
+	class, told qos.Class
 
 	share *Share
 	ended atomic.Bool
@@ -323,7 +327,7 @@ func (s *Stream) dequeue(sub *subflow, now mono.Time) {
 	var signal, drop bool
 	if rtt, _ := w.RTT(); sub.Leg.pacing == byTrains {
 		signal = !r.Retry && s.tooDeep(waited, rtt, now)
-		drop = signal && r.ecn == packet.NotECT
+		drop = signal && r.ecn == packet.NotECT && !sub.Leg.outlasts(s)
 	} else {
 		signal = !r.Retry && now >= s.regrouped && s.queue.Signals(w, waited, len(r.bytes), s.waitingBytes, now)
 		stale := waited > w.MaxWait() && s.waitingBytes > 0 && (!r.Retry || waited > 2*Lifetime)

@@ -44,6 +44,8 @@ type subflow struct {
 	// It has taken so many bytes at the moment took.
 	taken int
 	took  mono.Time
+	// overdrawn is how much more than its part it has sent in its last turn, less the parts that it has passed since.
+	overdrawn int
 }
 
 func (s *Stream) on(l *Leg) *subflow {

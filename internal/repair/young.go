@@ -11,7 +11,7 @@ func (l *Leg) young(s *Stream) bool { return s.end < uint64(l.Window.Window()) }
 // favours reports whether a stream goes ahead of others. Young ones get no more than a window ahead, so a succession of them starves none.
 // Trains have their own rule, in passes.
 func (l *Leg) favours(sub *subflow) bool {
-	return l.pacing != byTrains && l.turns.len() > 1 && l.young(sub.stream) && l.favoured < l.Window.Window()
+	return l.pacing != byTrains && l.turns.len() > 1 && l.young(sub.stream) && l.favoured < l.Window.Window() && !l.outweighed(sub.stream)
 }
 
 func (l *Leg) chargeFavour(burst *Burst) {

@@ -10,6 +10,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/mono"
+	"laneway/internal/qos"
 	"laneway/internal/turn"
 )
 
@@ -123,9 +124,9 @@ func (b *Backlog[B]) Leave(c *Cap[B], bytes int, now mono.Time) bool {
 type Waiting[B any] struct{ list turn.Waitlist[*Cap[B]] }
 
 // Push queues a batch of a flow to a peer. It returns when Release is due, or mono.Never if there was no room.
-func (w *Waiting[B]) Push(b *Backlog[B], peer netip.Addr, batch B, size int, stale, now mono.Time) mono.Time {
+func (w *Waiting[B]) Push(b *Backlog[B], peer netip.Addr, class qos.Class, batch B, size int, stale, now mono.Time) mono.Time {
 	b.waiting.Add(1)
-	due := b.cap.Push(peer, &b.flow, batch, size, stale, now)
+	due := b.cap.Push(peer, &b.flow, class, batch, size, stale, now)
 	if due == mono.Never {
 		b.Done()
 		return due

@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/mono"
+	"laneway/internal/qos"
 	"laneway/internal/shape"
 )
 
@@ -26,7 +27,7 @@ func TestAFlowSoonStopsQueueingAtACapThatIsGone(t *testing.T) {
 	var backlog *shape.Backlog[int]
 	old, now := shape.Caps[int]{}.Update([]config.RateCap{{Rate: 1e9}})[0], mono.Start
 	shape.Join(&backlog, old, now)
-	waiting.Push(backlog, netip.Addr{}, 0, 1000, mono.Never, now)
+	waiting.Push(backlog, netip.Addr{}, qos.Normal, 0, 1000, mono.Never, now)
 	if !shape.Join(&backlog, nil, now) || backlog.Cap() != old {
 		t.Error("the flow does not stay behind its backlog")
 	}
@@ -52,7 +53,7 @@ func TestACapMakesUpOnlyForTimeInWhichPacketsWaited(t *testing.T) {
 		c, now := shape.Caps[int]{}.Update([]config.RateCap{{Rate: 10e6}})[0], mono.Start.Add(time.Minute)
 		shape.Join(&backlog, c, now)
 		for range 200 {
-			waiting.Push(backlog, netip.Addr{}, size, size, mono.Never, now)
+			waiting.Push(backlog, netip.Addr{}, qos.Normal, size, size, mono.Never, now)
 		}
 		now, sent := now.Add(late), 0
 		waiting.Release(sink{order: func(bytes int) { backlog.Leave(c, bytes, now); sent++ }}, now)
@@ -75,7 +76,7 @@ func signalsAtHalfTheRate(gap time.Duration) (signals int) {
 	}
 	for elapsed := apart; elapsed <= 1000*apart; elapsed += apart {
 		now := mono.Start.Add(elapsed)
-		waiting.Push(backlog, netip.Addr{}, size, size, mono.Never, now)
+		waiting.Push(backlog, netip.Addr{}, qos.Normal, size, size, mono.Never, now)
 		if elapsed%gap == 0 {
 			waiting.Release(sink{drop, func(bytes int) { backlog.Leave(c, bytes, now) }}, now)
 		}

@@ -1,4 +1,4 @@
-// Package shape holds traffic to a rate. What must wait is shared fairly among peers, and then among
+// Package shape holds traffic to a rate. What must wait is shared by class among peers, and then among
 // each peer's flows, and a flow that keeps a queue is told to slow down, much as in FQ-CoDel (RFC 8290).
 // It is given the time, and has no goroutine.
 package shape
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/qos"
 )
 
 const (
@@ -49,9 +50,13 @@ type Queue[B any] struct {
 	turns turns[*peer[B]]
 	peers map[netip.Addr]*peer[B] // that have sent since the queue was last empty
 	held  int
+	// mix counts the peers in turns.
+	mix qos.Mix
 }
 
 type peer[B any] struct {
+	// mix counts its flows in turns. It has the highest class among them.
+	mix   qos.Mix
 	turns turns[*Flow[B]]
 	held  int
 	ended int64
@@ -64,6 +69,8 @@ type Flow[B any] struct {
 	held    int
 	ended   int64
 	codel   codel
+	// class is what it is counted as, and next that of its last batch.
+	class, next qos.Class
 }
 
 type batch[B any] struct {
@@ -84,7 +91,7 @@ func (q *Queue[B]) Quantum() int { return int(q.rate * quantum.Seconds()) }
 // Push adds a batch of size bytes for a peer, and returns when Pop is due. It returns
 // mono.Never, and keeps nothing, if the queue is out of room and the peer and f have their shares of it.
 // A batch that is popped once it is stale is for the caller to drop.
-func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], value B, size int, stale, now mono.Time) mono.Time {
+func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], class qos.Class, value B, size int, stale, now mono.Time) mono.Time {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(f.batches) == 0 {
@@ -97,7 +104,9 @@ func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], value B, size int, stale, now
 	if q.held >= 3*q.room || q.held >= q.room && p.held >= share && (f.held+size)*len(p.turns.waiting) >= share {
 		return mono.Never
 	}
-	if len(f.batches) == 0 {
+	if f.next = class; len(f.batches) == 0 {
+		f.class = class
+		q.count(f, 1)
 		if len(p.turns.waiting) == 0 {
 			q.turns.add(p, p.ended-advance)
 		}
@@ -110,6 +119,17 @@ func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], value B, size int, stale, now
 	f.batches = append(f.batches, batch[B]{value, size, now, stale})
 	q.hold(f, size+batchOverhead)
 	return max(q.due(), now)
+}
+
+// count adds f to those that wait, or with -1 takes it away.
+func (q *Queue[B]) count(f *Flow[B], n int) {
+	mix := &f.peer.mix
+	if top := mix.Top(); top != qos.Unmatched {
+		q.mix.Add(top, -1)
+	}
+	if mix.Add(f.class, n); mix.Top() != qos.Unmatched {
+		q.mix.Add(mix.Top(), 1)
+	}
 }
 
 func (q *Queue[B]) hold(f *Flow[B], bytes int) {
@@ -146,8 +166,11 @@ func (q *Queue[B]) Pop(now mono.Time, signal func(B) (rest B, dropped int)) B {
 	if now >= b.stale { // or a long backlog would go stale faster than its turns come
 		dropped = b.size
 	}
-	p.ended, f.ended = q.turns.end(p.ended, b.size-dropped), p.turns.end(f.ended, b.size-dropped)
-	if len(f.batches) > 0 {
+	sent := float64(b.size - dropped)
+	p.ended, f.ended = q.turns.end(p.ended, int(sent/q.mix.Weight(p.mix.Top()))), p.turns.end(f.ended, int(sent/p.mix.Weight(f.class)))
+	if q.count(f, -1); len(f.batches) > 0 {
+		f.class = f.next
+		q.count(f, 1)
 		p.turns.add(f, f.ended)
 	} else if q.held == 0 {
 		clear(q.peers)
@@ -175,6 +198,7 @@ func (q *Queue[B]) withdraw(f *Flow[B]) (value B, ok bool) {
 	}
 	if value = q.takeFirst(f).value; len(f.batches) == 0 {
 		f.peer.turns.remove(f)
+		q.count(f, -1)
 	}
 	if len(f.peer.turns.waiting) == 0 {
 		q.turns.remove(f.peer)

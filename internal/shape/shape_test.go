@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/qos"
 )
 
 func TestAFloodLeavesRoomAndTurnsForOthers(t *testing.T) {
@@ -21,7 +22,7 @@ func TestAFloodLeavesRoomAndTurnsForOthers(t *testing.T) {
 	} {
 		q, now := New[string](8e6), mono.Start
 		pop := func() string { return q.Pop(now, func(b string) (string, int) { return b, 0 }) }
-		for q.Push(flooded, c.flow(), "flood", size, mono.Never, now) != mono.Never {
+		for q.Push(flooded, c.flow(), qos.Normal, "flood", size, mono.Never, now) != mono.Never {
 			if q.held > 3*minRoom {
 				t.Fatalf("a flood %s is not bounded", name)
 			}
@@ -31,9 +32,9 @@ func TestAFloodLeavesRoomAndTurnsForOthers(t *testing.T) {
 			now = now.Add(time.Millisecond)
 			for range 2 {
 				pop()
-				q.Push(flooded, c.flow(), "flood", size, mono.Never, now)
+				q.Push(flooded, c.flow(), qos.Normal, "flood", size, mono.Never, now)
 			}
-			if q.Push(c.lightTo, &light, "light", size/10, mono.Never, now) == mono.Never || pop() != "light" {
+			if q.Push(c.lightTo, &light, qos.Normal, "light", size/10, mono.Never, now) == mono.Never || pop() != "light" {
 				t.Fatalf("a flood %s held up a light flow", name)
 			}
 		}

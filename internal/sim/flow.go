@@ -28,11 +28,15 @@ type Flow struct {
 	DSCP  uint8
 	// Link is the one that the latest packet took.
 	Link int
+	// Delays has that of each packet which has arrived, if Timed was set before the first.
+	Timed  bool
+	Delays []time.Duration
 
 	id       int
 	size     int
 	source   netip.Addr
 	template []byte
+	sentAt   []mono.Time
 	ticker   *timer.Timer
 	// last is the number of the latest packet delivered.
 	last   int
@@ -59,7 +63,9 @@ func (f *Flow) Spoof(victim *Host) { f.source, f.template = victim.Addr, nil }
 
 // Send sends one packet now.
 func (f *Flow) Send() {
-	f.Sent++
+	if f.Sent++; f.Timed {
+		f.sentAt = append(f.sentAt, f.From.world.now)
+	}
 	in := inner{flow: f, number: f.Sent}
 	if f.Route.Direct {
 		f.Link = f.Route.link(f.From.world.Net, f.From.Port(f.port()), f.To.Port(9))
@@ -128,7 +134,9 @@ func (w *World) delivered(to *Host, packet []byte) {
 
 func (f *Flow) accept(number int) {
 	now := f.From.world.now
-	f.Received++
+	if f.Received++; f.Timed {
+		f.Delays = append(f.Delays, now.Sub(f.sentAt[number-1]))
+	}
 	f.stall = max(f.stall, now.Sub(f.lastAt))
 	f.last, f.lastAt = number, now
 	if f.arrived != nil {

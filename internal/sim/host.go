@@ -152,6 +152,7 @@ func (h *Host) Reload() {
 	cfg := *h.Config
 	h.Do(func(m *mesh.Mesh, now mono.Time) {
 		h.proc.plane.SetCaps(cfg.Listen.RateCaps)
+		h.proc.filter.SetClasses(cfg.Traffic.Classes)
 		if err := m.Reload(&cfg, pkitest.Identity(h.Material), now); err != nil {
 			panic(fmt.Sprintf("reloading %s: %v", h.Name, err))
 		}

@@ -30,6 +30,7 @@ type process struct {
 	clock Clock
 	ports []uint16
 
+	filter   *firewall.Firewall
 	plane    *plane.Plane
 	mesh     *mesh.Mesh
 	ingress  *plane.Ingress
@@ -87,6 +88,8 @@ func startProcess(h *Host) (*process, error) {
 	})
 	p.plane.SetUnread(p.unread)
 	p.plane.SetCaps(cfg.Listen.RateCaps)
+	p.filter = filter
+	filter.SetClasses(cfg.Traffic.Classes)
 	p.ingress, p.outbound, p.inbound = p.plane.NewIngress(), p.plane.NewOutbound(p), p.plane.NewInbound(p)
 	p.mesh, err = mesh.New(mesh.Options{
 		Config: &cfg, Identity: id, Plane: p.plane, Ports: p.ports, AsNebula: h.Nebula, RekeyPackets: h.RekeyPackets, NoLaneFrames: h.NoLaneFrames,

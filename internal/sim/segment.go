@@ -101,7 +101,7 @@ func (s *socket) appendPacket(b []byte, out *tcp.Segment) []byte {
 // socketAt returns the socket that a TCP packet is addressed to, or nil.
 func (w *World) socketAt(ip []byte) *socket {
 	from, to := int(be.Uint16(ip[tcpAt:])), int(be.Uint16(ip[tcpAt+2:]))
-	id := (min(from, to)-firstListenPort)*transferPorts + max(from, to) - firstLocal
+	id := max(0, min(from, to)-firstListenPort)*transferPorts + max(from, to) - firstLocal
 	switch {
 	case id < 0 || id >= len(w.transfers):
 		return nil

@@ -28,6 +28,8 @@ type TransferOptions struct {
 	Done func()
 	// Segment, if set, is the length of each, for a connection of small messages.
 	Segment int
+	// Port, if set, is the one that it connects to. It must be below 5000.
+	Port uint16
 }
 
 // Transfer is a TCP connection that sends one way. Every byte that leaves a tunnel is checked.
@@ -82,7 +84,7 @@ func (w *World) AddTransfer(from, to *Host, o TransferOptions) *Transfer {
 	t.Sender = tcp.NewSender(o.Algorithm, t.mss, o.Size, w.Net.salt+uint64(t.id), t.client.send)
 	t.Receiver = tcp.NewReceiver(t.mss, t.far.send)
 	t.client = socket{transfer: t, host: from, peer: &t.far, end: t.Sender, route: o.Route, port: uint16(firstLocal + t.id%transferPorts)}
-	t.far = socket{transfer: t, host: to, peer: &t.client, end: t.Receiver, route: o.Route.reverse(), port: uint16(firstListenPort + t.id/transferPorts)}
+	t.far = socket{transfer: t, host: to, peer: &t.client, end: t.Receiver, route: o.Route.reverse(), port: cmp.Or(o.Port, uint16(firstListenPort+t.id/transferPorts))}
 	for _, s := range []*socket{&t.client, &t.far} {
 		s.wake, s.wakeAt = w.timers.New(s.run), mono.Never
 	}

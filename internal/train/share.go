@@ -38,6 +38,8 @@ const (
 type share struct {
 	// rate is in bytes a second, as if all the host's legs had this one's path. It is 0 while nothing is known.
 	rate float64
+	// yields is 1 less its standing, as in qos.Rank.
+	yields float64
 	// shortened is how much less than Longest fits the path's queue.
 	shortened float64
 	// began is when the start did, or 0 once that is over. What was sent earlier cannot end it.
@@ -73,7 +75,7 @@ func (s *share) judge(sample window.Sample, met time.Duration, now mono.Time) {
 	}
 
 	rounds, lossy := min(1, step/(s.rtt+target)), lost > pathsOwnLoss
-	aim := max(target/2, target+fairness*math.Log2(usualRate/s.rate))
+	aim := max(target/2, target+fairness*math.Log2(usualRate*(1-s.yields)/s.rate))
 	change := s.followQueue(queue-s.floor, aim, step, lossy)
 	if calm := queue-s.floor < aim && !lossy; s.began != 0 && calm {
 		change = max(change, startGrowth*rounds)

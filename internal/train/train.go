@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/qos"
 	"laneway/internal/window"
 )
 
@@ -25,8 +26,8 @@ const (
 
 // Host is what the legs to one peer share.
 type Host struct {
-	// waiting counts those that have a backlog. They divide one host's share, so more lanes or connections get no more.
-	waiting int
+	// waiting counts those that have a backlog. They divide one host's share by weight, so more lanes or connections get no more.
+	waiting qos.Mix
 	// rate is the latest that any of them has found, for new ones to start from.
 	rate float64
 }
@@ -37,6 +38,7 @@ type Pacer struct {
 
 	share   share
 	waiting bool
+	class   qos.Class
 	// The last train left at sent, and owed bytes were then still to be paid for.
 	sent mono.Time
 	owed float64
@@ -80,15 +82,23 @@ func (p *Pacer) Start(now mono.Time) { p.share = share{rate: p.Host.rate, began:
 // SetWaiting says whether the leg has more to send than it may.
 func (p *Pacer) SetWaiting(waiting bool) {
 	if waiting && !p.waiting {
-		p.Host.waiting++
+		p.Host.waiting.Add(p.class, 1)
 	} else if p.waiting && !waiting {
-		p.Host.waiting--
+		p.Host.waiting.Add(p.class, -1)
 	}
 	p.waiting = waiting
 }
 
+// SetRank says where the leg stands.
+func (p *Pacer) SetRank(r qos.Rank) {
+	waiting := p.waiting
+	p.SetWaiting(false)
+	p.class, p.share.yields = r.Class, 1-r.Standing()
+	p.SetWaiting(waiting)
+}
+
 // Rate returns the leg's bytes a second, or 0 if that is not yet known.
-func (p *Pacer) Rate() float64 { return p.share.rate / float64(max(1, p.Host.waiting)) }
+func (p *Pacer) Rate() float64 { return p.share.rate / p.Host.waiting.Parts(p.class) }
 
 // Length returns that of the next train.
 func (p *Pacer) Length() int {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/qos"
 	"laneway/internal/window"
 	"laneway/internal/wire"
 )
@@ -34,10 +35,14 @@ type Claim[T any] struct {
 	Leg  T
 	Peer *Peer[T]
 
-	// enrolled says that it is among the turns of on, at index, or has one. It then stands for so many connections.
+	// Class is the leg's. It may change between calls.
+	Class qos.Class
+
+	// enrolled says that it is among the turns of on, at index, or has one. It then stands for so many connections, and has enrolledAs.
 	enrolled           bool
 	on                 *trunk[T]
 	index, connections int
+	enrolledAs         qos.Class
 	// place is where it stands in that order, in bytes of a host's share.
 	place float64
 
@@ -70,7 +75,7 @@ func (c *Claim[T]) Ration(now mono.Time) Ration {
 		c.logWeight, c.share = 0, wire.Grant{}
 	}
 	if tr := c.Peer.crowded(now); tr != nil {
-		return Ration{max(float64(tr.share.Load()), leastShare) * c.Weight(), max(int(tr.train.Load()), shortestTrain), true}
+		return Ration{max(float64(tr.share.Load())*c.Peer.out.factor(), leastShare) * c.Weight(), max(int(tr.train.Load()), shortestTrain), true}
 	}
 	if g := c.Peer.grant; now < c.Peer.grantEnds.Get() {
 		return Ration{Rate: g.Rate * c.Weight(), Train: g.Train}

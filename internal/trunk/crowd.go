@@ -30,6 +30,8 @@ type crowd struct {
 	arrived atomic.Int64
 	members []*member
 	load    load
+	// classed says that a member has had another class than normal.
+	classed bool
 	// The last census was taken at taken, and load at counted.
 	taken, counted mono.Time
 }
@@ -53,6 +55,7 @@ type member struct {
 	waiting     int
 	busyUntil   mono.Time
 	connections int
+	standing
 }
 
 func (c *crowd) gathered(now mono.Time) bool { return now < c.ends.Get() }
@@ -107,7 +110,7 @@ func (c *crowd) keepCensus(now mono.Time) {
 func (c *crowd) judge(now mono.Time) {
 	var sum, squares float64
 	for _, m := range c.members {
-		rate := m.rate + priorRate
+		rate := m.evenRate() + priorRate
 		sum, squares = sum+rate, squares+rate*rate
 	}
 	if equals := math.Round(sum * sum / max(squares, 1)); equals >= crowdFrom || equals >= crowdUntil && c.gathered(now) {
@@ -122,11 +125,12 @@ func (c *crowd) count(now mono.Time) load {
 	if now.Sub(c.counted) >= countGap {
 		c.load, c.counted = load{rate: c.load.rate}, now
 		for _, m := range c.members {
-			if m.waiting > 0 || now < m.busyUntil {
+			if m.isBusy(now) {
 				c.load.busy++
 				c.load.connections += m.connections
 			}
 		}
+		c.weigh(now)
 	}
 	return load{max(1, len(c.members)), max(1, c.load.busy), max(1, c.load.connections), c.load.rate}
 }

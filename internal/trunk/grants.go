@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/qos"
 	"laneway/internal/wire"
 )
 
@@ -23,6 +24,8 @@ type Arrival struct {
 	Late  time.Duration
 	// Waiting counts the peer's connections, or is 0 if these chunks have not had to wait.
 	Waiting int
+	// Class is their stream's, by this host's rules, or qos.Unmatched if it has none or has yet to apply them.
+	Class qos.Class
 }
 
 // Arrived takes what has come from a peer, and returns what that may send. The zero Grant sets no limit. It needs no lock.
@@ -45,6 +48,7 @@ func (t *Table[T]) Arrived(p *Peer[T], a Arrival, now mono.Time) wire.Grant {
 		return wire.Grant{}
 	}
 	b := &in.budget
+	in.hear(&p.in, a.Class, now)
 	if a.Waiting > 0 {
 		p.in.busyUntil, p.in.connections, b.limited = now.Add(min(seconds(3*b.trainGap())+2*countGap, linger)), a.Waiting, now
 	}
@@ -53,7 +57,9 @@ func (t *Table[T]) Arrived(p *Peer[T], a Arrival, now mono.Time) wire.Grant {
 		b.sample(queue, tr.roundTrip+queue)
 	}
 	b.step(in.count(now), tr.roundTrip, sendersPace, now)
-	return b.grant()
+	grant := b.grant()
+	grant.Rate *= p.in.factor()
+	return grant
 }
 
 func (p *Peer[T]) takeGrant(g wire.Grant, now mono.Time) {

@@ -60,12 +60,12 @@ func (t *Table[T]) Shares(p *Peer[T], now mono.Time) (out, in float64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if tr := p.crowded(now); tr != nil {
-		out = tr.out.budget.share
+		out = tr.out.budget.share * p.out.factor()
 	} else if now < p.grantEnds.Get() {
 		out = p.grant.Rate
 	}
 	if tr := p.trunk.Load(); tr != nil && tr.in.gathered(now) {
-		in = tr.in.budget.share
+		in = tr.in.budget.share * p.in.factor()
 	}
 	return out, in
 }

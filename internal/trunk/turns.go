@@ -136,7 +136,8 @@ func (t *Table[T]) Settle(turn Turn[T], sent, waiting int, now mono.Time) {
 // pay charges what has been sent to the trunk, and puts c's next turn off by what that is of its share.
 func (c *Claim[T]) pay(tr *trunk[T], sent int, now mono.Time) {
 	tr.charge(sent, now)
-	cost := float64(sent*max(1, c.Peer.out.waiting)) / c.Weight()
+	host := &c.Peer.out
+	cost := float64(sent) * host.mix.Parts(c.Class) / c.Weight() / host.factor()
 	c.moveTo(min(max(c.place, tr.turns.reached)+cost, tr.turns.reached+max(float64(sent), tr.out.budget.share*longestWait.Seconds())))
 }
 
@@ -151,7 +152,8 @@ func (t *Table[T]) enrol(c *Claim[T], tr *trunk[T], connections int, now mono.Ti
 		c.place = 0
 	}
 	c.enrolled, c.on, c.connections, c.place = true, tr, connections, max(c.place, tr.turns.reached)
-	c.Peer.out.waiting++
+	c.enrolledAs = c.Class
+	tr.out.wait(&c.Peer.out, c.Class, 1)
 	c.Peer.out.connections += connections
 	if tr.turns.free > now.Add(lead) {
 		tr.out.budget.limited = now
@@ -163,7 +165,7 @@ func (t *Table[T]) enrol(c *Claim[T], tr *trunk[T], connections int, now mono.Ti
 
 func (c *Claim[T]) withdraw() {
 	c.enrolled = false
-	c.Peer.out.waiting--
+	c.on.out.wait(&c.Peer.out, c.enrolledAs, -1)
 	c.Peer.out.connections -= c.connections
 }
 

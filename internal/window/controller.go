@@ -67,6 +67,8 @@ type Controller struct {
 	paced        mono.Time
 	// connections is as in SetConnections, and 0 stands for 1.
 	connections float64
+	// yields is 1 less the standing that SetStanding was given.
+	yields float64
 	// expected is as in Expect.
 	expected time.Duration
 
@@ -106,7 +108,7 @@ func (c *Controller) Queued() bool { return c.full && c.queue.Verdict(noise) == 
 // Less than one marks a connection that has other legs too. A path that nobody contests is filled all the same.
 func (c *Controller) SetConnections(n float64) { c.connections = n }
 
-func (c *Controller) weight() float64 { return cmp.Or(c.connections, 1) }
+func (c *Controller) weight() float64 { return cmp.Or(c.connections, 1) * c.standing() }
 
 // RTT returns the smoothed round trip and its mean deviation (RFC 9002, 5.3).
 func (c *Controller) RTT() (smoothed, variation time.Duration) {

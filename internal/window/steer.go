@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -24,6 +25,10 @@ func (c *Controller) steer(carried, used float64, took time.Duration) {
 		c.state, c.growth, c.fair = steady, maxGrowth/2, newCubic(used)
 		c.size = max(c.size/2, min(c.size, carried*c.span(target)))
 	case steady:
+		if c.givesWay() {
+			c.giveWay(carried)
+			break
+		}
 		c.matchTCP(took, rtt)
 		c.followDelay(carried, used)
 		// To yield further would tell no more, and the wait at the sender would cost TCP its own window.
@@ -97,7 +102,7 @@ func (c *Controller) leastGrowth() float64 { return min(minGrowth, noise.Seconds
 // extra returns what the leg queues beyond its share of the target. For a small one it is relatively more, so that shares even out.
 // On a long path that takes many seconds, so there a small one has more still, unless TCP may be sharing a queue that overflows.
 func (c *Controller) extra() float64 {
-	extra := math.Sqrt(c.weight()*c.size*Datagram) / 4
+	extra := math.Sqrt(cmp.Or(c.connections, 1)*c.size*Datagram) / 4
 	if c.overflowing == 0 {
 		extra = max(extra, 2.5*Datagram*min(1, 2*c.span(0)/longSpan.Seconds()-1))
 	}

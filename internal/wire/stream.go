@@ -100,6 +100,7 @@ type Ack struct {
 	// Ranges has the highest sequence numbers that have come, in ascending order. None is empty, and no two touch.
 	Ranges []Range
 	Grant  Grant
+	Rank   StreamRank
 }
 
 var errAck = errors.New("acknowledgement has no such lane, or its ranges are out of order")
@@ -113,13 +114,13 @@ func (a *Ack) Append(b []byte) []byte {
 	for _, r := range a.Ranges {
 		b = be.AppendUint32(be.AppendUint32(b, uint32(r.From)), uint32(r.To))
 	}
-	return a.Grant.append(b)
+	return a.Rank.append(a.Grant.append(b))
 }
 
 // Parse reads the body of a PayloadAck, into the room that a.Ranges has.
 func (a *Ack) Parse(b []byte) error {
 	c := cursor{rest: b}
-	*a = Ack{c.u8(), c.u16(), c.u32(), int64(c.u64()), time.Duration(c.u32()) * time.Microsecond, c.u16(), c.u64(), c.u64(), a.Ranges[:0], Grant{}}
+	*a = Ack{c.u8(), c.u16(), c.u32(), int64(c.u64()), time.Duration(c.u32()) * time.Microsecond, c.u16(), c.u64(), c.u64(), a.Ranges[:0], Grant{}, StreamRank{}}
 	n := int(c.u8())
 	if c.short || len(c.rest) < 8*n {
 		return ErrShortLaneMessage
@@ -135,5 +136,6 @@ func (a *Ack) Parse(b []byte) error {
 		a.Ranges = append(a.Ranges, r)
 	}
 	a.Grant = c.grant()
+	a.Rank = c.rank()
 	return nil
 }

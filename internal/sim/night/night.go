@@ -52,6 +52,8 @@ type Night struct {
 	// Skew is how much longer a trunk's last path is than its first, each way.
 	Skew time.Duration
 
+	Guests Guests
+
 	// Timeline, if set, is given the busiest trunk's state ten times a second.
 	Timeline io.Writer
 }
@@ -66,6 +68,7 @@ type farm struct {
 	hosts  map[plan.Host]*sim.Host
 	// filers lists those among the hosts.
 	filers []*sim.Host
+	guests guests
 	// calls has the time beyond the round trip of each call that has ended in this phase.
 	calls []time.Duration
 }
@@ -143,6 +146,7 @@ func (f *farm) startHosts() {
 	for _, j := range pairs {
 		f.host(j.Client).Knows(f.host(j.Filer))
 	}
+	f.addGuests()
 	for _, h := range f.Hosts() {
 		if !f.Bare {
 			h.Start()

@@ -48,6 +48,8 @@ type Outcome struct {
 	Messages float64
 	// Sends counts the filers' GSO batches, and Moves their lanes' changes of path.
 	Sends, Moves int
+
+	GuestOutcome
 }
 
 // totals are running counts.
@@ -95,6 +97,7 @@ func (f *farm) runPhase(name plan.Phase, first bool) Outcome {
 	p := &phase{farm: f, Outcome: Outcome{Phase: name}}
 	p.Limit, p.busiest = f.Limit(jobs, outage)
 	p.disturb(outage)
+	p.startArtist()
 	f.World.Run(pause)
 
 	p.began, p.first, p.rivalsBefore, f.calls = f.Elapsed(), f.count(f.trunks[p.busiest]), arrived(p.rivals), nil
@@ -104,7 +107,9 @@ func (f *farm) runPhase(name plan.Phase, first bool) Outcome {
 		p.jobs = append(p.jobs, j)
 		f.soon(startSpan, func() { f.begin(j) })
 	}
+	p.startRush()
 	p.watch()
+	p.endArtist()
 	p.sumUp()
 	p.stopRivals()
 	return p.Outcome
@@ -162,6 +167,7 @@ func (p *phase) watch() {
 		if p.Queue == 0 && 2*leftHere <= here {
 			p.Queue = max(1, queues/time.Duration(p.Paths)/(at/step))
 			p.takeShares(at)
+			p.endRush(at)
 		}
 		if p.Timeline != nil && at%timelineStep == 0 {
 			p.show(at, left)
@@ -210,6 +216,7 @@ func (p *phase) show(at time.Duration, left int) {
 	for link := range p.Paths {
 		fmt.Fprintf(p.Timeline, " %4.1f", 1e3*t.Backlog(link, p.Now()).Seconds())
 	}
+	p.showRush()
 	fmt.Fprintln(p.Timeline)
 	p.shown = now
 }

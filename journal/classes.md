@@ -1,0 +1,46 @@
+# Classes
+
+**Problem.** Under the night's bulk a rush file gets one host's share of the trunk, 3 Mbit/s of 800, and an artist's packets wait in full queues. The only tool was a fixed cap on each host, which wastes the trunk.
+
+**Decision.** A flow has one of four classes, and each scheduler that there already is reads its weight. No packet waits anywhere new.
+
+| Scheduler | What the weight does |
+|---|---|
+| A trunk's turns and grants (`trunk/weights.go`) | Multiplies a host's share |
+| A host's legs (`train.Host`, `Claim.pay`) | Divides that share |
+| A leg's streams (`repair/classes.go`) | Scales the quantum. What a stream overdraws by a whole datagram it pays by passing turns |
+| A window, outside a crowd (`window/standing.go`) | The lower class gives way |
+| A rate cap (`shape`) | Divides the cost of a turn |
+
+The firewall's tree says only whether some rule matches. So each run of rules with one class is a tree, and the first tree that matches wins. A flow is judged at its review, and again only if the rules or its peer's certificate have changed.
+
+## In a crowd
+
+Figures are of `experiments/simnight --rush --class bulk`: 298 bulk hosts on 8 x 100 Mbit/s at 20 ms. The rush is one CUBIC connection, timed from its SYN for 3 to 6 s. With no classes it gets 2 to 3 Mbit/s, and the trunk is 95% used.
+
+By its weight the rush is due 46% of the trunk, and its path has 12%. That gap is the whole difficulty.
+
+| Design, two or three seeds | Rush, scenes; frames | Trunk used, % |
+|---|---|---|
+| The full weight | 42–66; 72–73 | 82–85; 55–56 |
+| A host is offered twice what it uses, and an urgent lane does not move | 17–44; 33–44 | 95; 94 |
+| Four times | 49–62; 57–65 | 95; 93–95 |
+| **Eight times** | 60–68; 65–69 | 92–94; 91–93 |
+
+- The first row had two faults. The rush's lane was the most crowded, so it moved several times a second, and each move forgot its weight and flooded another path. And a stream's first chunk was granted as `normal` before it had been judged.
+- The excess is what clears the path. A leg's weight settles where its queue is 4 ms above the mean for each factor of e, and other lanes leave a path that is slower than the mean.
+- **A wrong guess:** that use can be measured against the lowest class's rate. When a host fell from urgent to bulk, all the others then seemed to use little, and were offered eight shares each: 59 to 84% of the trunk was used. Shares are now filled like water, against the sum of all rates.
+- A stream that loses its share may have 17 s of packets queued. One drop there, to slow TCP, stopped the receiving program for all that time. Such a queue now drops nothing. A drop from just before the fall still does that, as its retransmission may not pass the queue.
+
+## Outside a crowd
+
+There each leg has a window, and one cannot take from another. One transfer joins three of the next lower class on one path, and by weight is due 84%. These are simulated, with three seeds each, between one pair and into one hub.
+
+| Design | 2 ms | 20 ms | 80 ms | Path used by four `bulk`, % (95 for `normal`) |
+|---|---|---|---|---|
+| Scale the window's additive term and its floor | 26–55 | 26–54 | 23–27 | 94–96 |
+| **Cut in proportion to any standing queue** | 76–89 | 81–91 | 27–92 | 87–95 |
+| The same, from the second such round | 83–88 | 26–90 | 39–75 | 88–95 |
+| Cut more with each such round | 84–89 | 74–91 | 22–57 | 92–95, but shared from 7 to 86% |
+
+At 20 ms a window's target is 0.5 ms of queue, so there is no room for a lower target beneath it. At 80 ms CUBIC's own growth is the limit for the 8 s of a run.
