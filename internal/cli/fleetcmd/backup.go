@@ -55,6 +55,7 @@ func (f *fleet) backUp(to string) error {
 	if err := errors.Join(os.Rename(partial, to), flush()); err != nil {
 		return err
 	}
+	f.outcome.Backup = to
 	f.say("%s has a copy of the fleet. Keep it safe: it holds the CA's key.", to)
 	return nil
 }

@@ -51,6 +51,7 @@ func (f *fleet) revoke(hosts []string, force bool) error {
 		return errors.Join(err, unread)
 	}
 	for _, h := range r.Hosts {
+		f.outcome.addHost(h)
 		f.say("Revoked %s at %s.", h.Current.Name, h.Current.Addrs[0])
 		f.say("  If that was a mistake, it can join again, with a new key and address, by: %s", tokenFor(h))
 	}
@@ -101,6 +102,7 @@ certificates are blocked if they have a group that it loses, so its tunnels are 
 			if err != nil {
 				return err
 			}
+			f.outcome.addHost(h)
 			f.say("%s has the groups %q.", h.Current.Name, h.Current.Groups)
 			if h.Membership == nil {
 				f.warn("it has not joined, so give it the file from 'laneway fleet export %s'", h.Current.Addrs[0])
@@ -134,6 +136,7 @@ func (f *fleet) publish(head int64, reissued ...*store.Host) error {
 	if err != nil {
 		return err
 	}
+	f.outcome.Spread = &spread{serial, tally}
 	f.say("Policy %d is in force on %d of %s.", serial, tally.Confirmed, units.Count(tally.Confirmed+tally.Left(), "host"))
 	f.nameTheRest(tally, maxNamed)
 	return notYetSafe(unconfirmed)

@@ -63,7 +63,12 @@ func (o *exportOptions) run(f *fleet, args []string) (err error) {
 	for _, caveat := range e.caveats {
 		say(f.Cmd.ErrOrStderr(), "# warning: %s", caveat) // a comment, in case both streams go to the file
 	}
-	return e.write(f.Cmd.OutOrStdout())
+	var file strings.Builder
+	if err := e.write(&file); err != nil {
+		return err
+	}
+	f.outcome.File, f.outcome.Warnings = file.String(), append(f.outcome.Warnings, e.caveats...)
+	return f.print(file.String())
 }
 
 func (o *exportOptions) forAnyHost(f *fleet) (*exported, error) {

@@ -2,6 +2,7 @@
 package fleetcmd
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -27,8 +28,9 @@ present directory if it has a ca.key, or else ` + systemDir + `.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.PersistentFlags().String("dir", "", "the network's directory")
+	cmd.PersistentFlags().Bool("json", false, "print JSON")
 	cmd.AddCommand(serveCommand(), tokenCommand(), statusCommand(), revokeCommand(), policyCommand(), groupsCommand(),
-		rotateCommand(), trustCommand(), backupCommand(), exportCommand())
+		logCommand(), rotateCommand(), trustCommand(), backupCommand(), exportCommand())
 	return cmd
 }
 
@@ -40,7 +42,8 @@ func onFleet(run func(f *fleet, args []string) error) func(*cobra.Command, []str
 			return err
 		}
 		defer f.Store.Close()
-		return run(f, args)
+		err = run(f, args)
+		return errors.Join(err, f.finish(err))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"time"
@@ -50,10 +51,12 @@ type fleet struct {
 	admin.Admin
 	ctx      context.Context
 	manifest manifest
+	form     form
+	outcome  outcome
 }
 
 func newFleet(dir certcmd.Directory) *fleet {
-	return &fleet{Directory: dir, Admin: admin.Admin{Now: time.Now}, ctx: dir.Cmd.Context(), manifest: manifest{Format: manifestFormat, Keys: map[string][]byte{}}}
+	return &fleet{Directory: dir, Admin: admin.Admin{Now: time.Now, By: operator()}, ctx: dir.Cmd.Context(), manifest: manifest{Format: manifestFormat, Keys: map[string][]byte{}}}
 }
 
 // locate finds the directory, and opens nothing.
@@ -63,6 +66,9 @@ func locate(cmd *cobra.Command) (*fleet, error) {
 		path = cmp.Or(path, ".")
 	}
 	f := newFleet(certcmd.Directory{Path: cmp.Or(path, systemDir), Cmd: cmd})
+	if wanted, _ := cmd.Flags().GetBool("json"); wanted { // as it has this
+		f.form = asJSON
+	}
 	_, err := os.Stat(f.File("ca.crt"))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%s has no ca.crt: pass --dir with the directory that 'laneway init' wrote", f.Path)
@@ -169,8 +175,24 @@ func (f *fleet) importRecords() error {
 	return errors.Join(f.Import(f.ctx, records), unread)
 }
 
-func (f *fleet) say(format string, args ...any) { say(f.Cmd.OutOrStdout(), format, args...) }
+func (f *fleet) say(format string, args ...any) {
+	if f.form == asText {
+		say(f.Cmd.OutOrStdout(), format, args...)
+	} else if line := fmt.Sprintf(format, args...); line != "" {
+		f.outcome.Messages = append(f.outcome.Messages, line)
+	}
+}
 
 func (f *fleet) warn(format string, args ...any) {
-	say(f.Cmd.ErrOrStderr(), "warning: %s", fmt.Sprintf(format, args...))
+	warning := fmt.Sprintf(format, args...)
+	f.outcome.Warnings = append(f.outcome.Warnings, warning)
+	say(f.Cmd.ErrOrStderr(), "warning: %s", warning)
+}
+
+// print writes text that is the command's result, and that the outcome has too.
+func (f *fleet) print(text string) (err error) {
+	if f.form == asText {
+		_, err = io.WriteString(f.Cmd.OutOrStdout(), text)
+	}
+	return err
 }

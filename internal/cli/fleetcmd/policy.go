@@ -59,10 +59,11 @@ Each host tries new settings, and undoes them if they cut it off. The command wa
 
 func (f *fleet) printRules() error {
 	rules, err := admin.Present(f.ctx, f.Admin, (*store.Tx).Rules)
-	if err == nil {
-		_, err = fmt.Fprint(f.Cmd.OutOrStdout(), rules.Text)
+	if err != nil {
+		return err
 	}
-	return err
+	f.outcome.Rules = &rules.Text
+	return f.print(rules.Text)
 }
 
 func (f *fleet) setRules(file admin.RulesFile) error {
@@ -76,10 +77,9 @@ func (f *fleet) setRules(file admin.RulesFile) error {
 	for _, w := range change.Warnings {
 		f.warn("%s", w)
 	}
-	if file.Test || file.Revert {
-		for line := range strings.Lines(strings.TrimPrefix(change.Diff, "diff in force new\n")) {
-			f.say("%s", strings.TrimRight(line, "\r\n"))
-		}
+	f.outcome.Change = change
+	if f.form == asText && (file.Test || file.Revert) {
+		f.sayDiff(change.Diff)
 	}
 	f.listEffects(change)
 	if file.Test {
@@ -93,7 +93,14 @@ func (f *fleet) setRules(file admin.RulesFile) error {
 	if err != nil {
 		return err
 	}
+	f.outcome.Tried = hosts
 	return f.tellOfTrials(hosts)
+}
+
+func (f *fleet) sayDiff(diff string) {
+	for line := range strings.Lines(diff) {
+		f.say("%s", strings.TrimRight(line, "\r\n"))
+	}
 }
 
 func (f *fleet) listEffects(c *admin.RulesChange) {

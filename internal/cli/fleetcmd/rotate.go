@@ -52,6 +52,7 @@ func (o *rotateOptions) run(f *fleet, _ []string) (err error) {
 	if err := f.importDirectory(); err != nil {
 		return err
 	}
+	defer f.noteCAs()
 	o.Admin = f.Admin
 	if o.Keys, _, err = f.keys(); err != nil {
 		return err
@@ -84,6 +85,9 @@ func (o *rotateOptions) run(f *fleet, _ []string) (err error) {
 // nameThoseBehind comes after the last stage. The files that were exported at the stops have both CAs.
 func (o *rotateOptions) nameThoseBehind(f *fleet) {
 	tally, err := o.AwaitHosts(f.ctx, hostsTime)
+	if err == nil {
+		f.outcome.Spread = &spread{Tally: tally}
+	}
 	if err == nil && !tally.Complete() {
 		f.say("These hosts go on trusting the old CA until they have the newest policy.")
 		f.nameTheRest(tally, math.MaxInt32)
@@ -124,6 +128,7 @@ func (o *rotateOptions) complete(f *fleet, stage admin.Stage) error {
 	if err != nil {
 		return err
 	}
+	f.outcome.Spread = &spread{Tally: tally}
 	if stage == admin.Trusting {
 		f.say("Hosts that trust the new CA: %d.", tally.Confirmed)
 	} else {

@@ -22,7 +22,7 @@ func (r *rig) rotate() {
 	f, err := open(r.command())
 	check(r.t, err)
 	defer f.Store.Close()
-	o := rotateOptions{Rotation: admin.Rotation{Admin: admin.Admin{Store: f.Store, Now: r.now}}}
+	o := rotateOptions{Rotation: admin.Rotation{Admin: admin.Admin{Store: f.Store, Now: r.now, By: f.By}}}
 	o.Keys, _, err = f.keys()
 	check(r.t, err)
 	for _, stage := range []admin.Stage{admin.Settled, admin.Trusting, admin.Renewing} {

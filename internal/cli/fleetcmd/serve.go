@@ -96,7 +96,9 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	signal.Ignore(syscall.SIGPIPE)   // the authority outlives its log's reader, and does not wait for it
 	lines := logging.NewQueue(cmd.OutOrStdout())
 	defer lines.Flush()
-	log := logging.New(lines, config.Default().Logging).Logger
+	format := config.Default().Logging
+	format.JSON = f.form == asJSON
+	log := logging.New(lines, format).Logger
 	group.Go(func() error {
 		return authority.Serve(ctx, listener, authority.Options{
 			Store: f.Store, Keys: keys, Addresses: addresses, IsOwn: isOwn, TrustDatabase: o.trustDatabase, Log: log, Now: time.Now,

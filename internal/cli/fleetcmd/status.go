@@ -1,7 +1,7 @@
 package fleetcmd
 
 import (
-	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,47 +17,71 @@ import (
 // maxExamples bounds the hosts whose problem of one kind is spelt out, unless --problems asks for all.
 const maxExamples = 3
 
+type statusOptions struct {
+	hosts        hostFilter
+	problemsOnly bool
+}
+
 func statusCommand() *cobra.Command {
-	var asJSON, problemsOnly bool
+	var o statusOptions
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Show every host: whether it is up, its version and policy, and what is wrong",
+		Short: "Show every host: whether it is up, its version, policy and settings, and what is wrong",
 		Long: `Show what each host has told the authority. A host is online while it is connected to one.
 Its problems are those of its own 'laneway status', and about 10 s old.`,
+		Example: `  laneway fleet status --group render --name 'render-b*'
+  laneway fleet status --problems >problems.txt || mail -s Laneway ops <problems.txt`,
 		Args: cobra.NoArgs,
-		RunE: onFleet(func(f *fleet, _ []string) error {
-			unread := f.importDirectory()
-			if unread != nil {
-				f.warn("%v", unread)
-			}
-			s, err := f.Status(f.ctx)
-			if err != nil {
-				return err
-			}
-			s.Problems = append(s.Problems, f.directoryProblems(unread)...)
-			summary, examples := summarise(s), maxExamples
-			if problemsOnly {
-				s.Hosts = slices.DeleteFunc(s.Hosts, func(h admin.HostStatus) bool { return len(h.Problems) == 0 })
-				examples = len(s.Hosts)
-			}
-			if asJSON {
-				encoder := json.NewEncoder(f.Cmd.OutOrStdout())
-				encoder.SetIndent("", "  ")
-				return encoder.Encode(s)
-			}
-			if err := f.table(hostRows(s.Hosts)); err != nil {
-				return err
-			}
-			f.say("")
-			f.say("%s", summary)
-			f.listSettings(s.Hosts, max(examples, maxNamed))
-			f.listProblems(s, examples)
-			return nil
-		}),
+		RunE: onFleet(o.run),
 	}
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	cmd.Flags().BoolVar(&problemsOnly, "problems", false, "only the hosts with a problem, and every problem in full")
+	o.hosts.addFlags(cmd)
+	cmd.Flags().BoolVar(&o.problemsOnly, "problems", false, "only the hosts with a problem, and every problem in full; exit 1 if there is any")
 	return cmd
+}
+
+func (o *statusOptions) run(f *fleet, _ []string) error {
+	if err := o.hosts.check(); err != nil {
+		return err
+	}
+	unread := f.importDirectory()
+	if unread != nil {
+		f.warn("%v", unread)
+	}
+	s, err := f.Status(f.ctx)
+	if err != nil {
+		return err
+	}
+	s.Problems = append(s.Problems, f.directoryProblems(unread)...)
+	s.Hosts = slices.DeleteFunc(s.Hosts, func(h admin.HostStatus) bool { return !o.hosts.passes(h.Name, h.Address, h.Groups) })
+	if len(s.Hosts) == 0 && o.hosts.isSet() { // or a misspelt group would pass for a sound one
+		return errors.New("no host has such a name and group")
+	}
+	summary, examples := summarise(s), maxExamples
+	if o.problemsOnly {
+		s.Hosts = slices.DeleteFunc(s.Hosts, func(h admin.HostStatus) bool { return len(h.Problems) == 0 })
+		examples = len(s.Hosts)
+	}
+	if f.form == asJSON {
+		err = printJSON(f, s)
+	} else {
+		err = f.table(hostRows(s.Hosts))
+		f.say("")
+		f.say("%s", summary)
+		f.listSettings(s.Hosts, max(examples, maxNamed))
+		f.listProblems(s, examples)
+	}
+	if found := countProblems(s); err == nil && o.problemsOnly && found > 0 {
+		return fmt.Errorf("the fleet has %s", units.Count(found, "problem"))
+	}
+	return err
+}
+
+func countProblems(s *admin.Status) int {
+	found := len(s.Problems)
+	for _, h := range s.Hosts {
+		found += len(h.Problems)
+	}
+	return found
 }
 
 func summarise(s *admin.Status) string {

@@ -101,10 +101,12 @@ func (o *tokenOptions) run(f *fleet, _ []string) error {
 		f.warn("%v", err)
 	}
 	token, err := f.NewToken(f.ctx, &o.grant)
-	if err == nil {
-		_, err = fmt.Fprintln(f.Cmd.OutOrStdout(), token.Encode())
+	if err != nil {
+		return err
 	}
-	return err
+	f.outcome.Token = describeToken(&o.grant)
+	f.outcome.Token.Secret = token.Encode()
+	return f.print(token.Encode() + "\n")
 }
 
 func listTokens(f *fleet, _ []string) error {
@@ -116,6 +118,7 @@ func listTokens(f *fleet, _ []string) error {
 		f.warn("this list may be out of date, as %v", err)
 	}
 	rows := [][]string{{"ID", "USED", "EXPIRES", "NAME", "GROUPS", "CERTIFICATES"}}
+	f.outcome.Tokens = &[]tokenJSON{}
 	for _, t := range tokens {
 		certificates := t.Lifetime.String()
 		if t.Ephemeral {
@@ -125,6 +128,7 @@ func listTokens(f *fleet, _ []string) error {
 			certificates += fmt.Sprint(", routing for ", t.UnsafeNetworks)
 		}
 		if t.Usable(time.Now()) {
+			*f.outcome.Tokens = append(*f.outcome.Tokens, *describeToken(t))
 			rows = append(rows, []string{
 				t.ID(), fmt.Sprintf("%d of %d", t.Used, t.Uses), t.Expires.Format(time.RFC3339), t.Name, strings.Join(t.Groups, ","), certificates,
 			})
@@ -144,8 +148,7 @@ func (f *fleet) table(rows [][]string) error {
 		fmt.Fprintln(w, strings.Join(row, "\t"))
 	}
 	w.Flush()
-	_, err := fmt.Fprint(f.Cmd.OutOrStdout(), &text)
-	return err
+	return f.print(text.String())
 }
 
 func withdrawToken(f *fleet, args []string) error {
@@ -161,6 +164,7 @@ func withdrawToken(f *fleet, args []string) error {
 	if err != nil {
 		return err
 	}
+	f.outcome.Token = describeToken(token)
 	if err := f.AwaitSigning(f.ctx); err != nil { // until then, an authority on another copy of the database may honour it
 		return notYetSafe(err)
 	}

@@ -23,6 +23,7 @@ A CA that is taken out of those files is dropped without this command. One that 
 so that an old copy of the directory brings none back.`,
 		Args: cobra.NoArgs,
 		RunE: onFleet(func(f *fleet, _ []string) error {
+			defer f.noteCAs()
 			dropped, err := f.dropUnlistedCAs() // which cannot wait for a lighthouse
 			f.sayDropped(dropped)
 			if err := errors.Join(err, f.ShareWithOwner()); err != nil {

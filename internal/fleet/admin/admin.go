@@ -17,6 +17,8 @@ type Admin struct {
 	Store *store.Store
 	// Now is the clock by which certificates and tokens expire.
 	Now func() time.Time
+	// By names the operator in the log.
+	By string
 
 	successor store.Successor // of the command in hand
 }
@@ -25,6 +27,7 @@ type Admin struct {
 func (a Admin) update(ctx context.Context, f func(*store.Tx) error) (head int64, err error) {
 	err = a.Store.Update(ctx, func(tx *store.Tx) error {
 		defer func() { head = tx.Head() }()
+		tx.ActAs(a.By)
 		return f(tx)
 	})
 	return head, err

@@ -99,11 +99,13 @@ func (a Admin) Newest(ctx context.Context) (*policy.Signed, error) {
 
 // Tally names the hosts that have yet to confirm something. It leaves out revoked hosts, and those whose certificates have ended.
 type Tally struct {
-	Confirmed int
+	Confirmed int `json:"confirmed"`
 	// Online hosts are slow or have a problem, Offline ones catch up as they return, and NotJoined ones need "fleet export".
-	Online, Offline, NotJoined []string
+	Online    []string `json:"slow,omitempty"`
+	Offline   []string `json:"offline,omitempty"`
+	NotJoined []string `json:"not_joined,omitempty"`
 	// Unsure ones have joined, but may be running without the fleet.
-	Unsure []string
+	Unsure []string `json:"unsure,omitempty"`
 }
 
 // Left counts the hosts that have not confirmed.

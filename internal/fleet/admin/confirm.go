@@ -88,6 +88,7 @@ func BeginGrant(tx *store.Tx) error {
 
 // RevokeAgain extends the latest revocations to the earlier keys that the database has learned of since.
 func RevokeAgain(tx *store.Tx) error {
+	defer tx.ActAs("an earlier revocation")()
 	revoking, err := tx.Revoking()
 	for _, r := range revoking {
 		found, err := find(tx, r.Host)

@@ -33,6 +33,11 @@ func (a Admin) Found(ctx context.Context, keys *keyring.Keyring, n Network, r Re
 		if _, err := tx.Trust(); !errors.Is(err, store.ErrEmpty) {
 			return err
 		}
+		if !lost { // or the ledgers have these entries
+			tx.ActAs(a.By)
+			tx.Log(store.Entry{Action: store.ActionFound, Detail: "the network " + n.Overlay.String()})
+			tx.ActAs(byDirectory)
+		}
 		// These settings have no time of change, so any from a lighthouse outrank them.
 		trust := &store.Trust{Key: keys.Public(), Network: n.Overlay, CAs: []store.CA{keys.Entry(n.CA, store.CASigning)}}
 		trust.AddForeign(n.OtherCAs, time.Time{})
@@ -111,6 +116,7 @@ func (a Admin) DropOtherCAs(ctx context.Context, drops policy.Drops) error {
 		if err != nil {
 			return err
 		}
+		tx.ActAs(byDirectory)
 		for _, fingerprint := range trust.Outdated(drops) {
 			trust.Drop([]string{fingerprint}, drops[fingerprint])
 		}

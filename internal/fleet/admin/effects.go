@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rogpeppe/go-internal/diff"
@@ -84,7 +85,7 @@ func describeChange(tx *store.Tx, old, next *policy.Rules) (*RulesChange, error)
 	}
 	hosts = slices.DeleteFunc(hosts, func(h *store.Host) bool { return h.ShutOut() || h.Membership == nil })
 	slices.SortFunc(hosts, func(a, b *store.Host) int { return units.CompareNames(a.Current.Name, b.Current.Name) })
-	c := &RulesChange{Diff: string(diff.Diff("in force", []byte(old.Text), "new", []byte(next.Text))), Effects: []Effect{}, Touched: []string{}, Warnings: append([]string{}, warnings...)}
+	c := &RulesChange{Diff: diffOf(old, next), Effects: []Effect{}, Touched: []string{}, Warnings: append([]string{}, warnings...)}
 	byGroups, byChange := map[string][]Change{}, map[Change][]string{}
 	for _, h := range hosts {
 		groups := fmt.Sprintf("%q", h.Current.Groups)
@@ -110,6 +111,11 @@ func describeChange(tx *store.Tx, old, next *policy.Rules) (*RulesChange, error)
 		return cmp.Or(cmp.Compare(a.What, b.What), cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From))
 	})
 	return c, nil
+}
+
+func diffOf(old, next *policy.Rules) string {
+	_, text, _ := strings.Cut(string(diff.Diff("before", []byte(old.Text), "after", []byte(next.Text))), "\n") // the first line is a command
+	return text
 }
 
 // conflicts warns of each key to which two of a host's groups give different values.

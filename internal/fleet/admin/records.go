@@ -45,6 +45,7 @@ func (a Admin) Import(ctx context.Context, r Records) error {
 		if err := BeginGrant(tx); err != nil && !isDelay(err) {
 			return err
 		}
+		tx.ActAs(byDirectory)
 		return a.importRecords(tx, r)
 	})
 }

@@ -60,6 +60,7 @@ func (a Admin) SetRules(ctx context.Context, f RulesFile) (change *RulesChange, 
 		}
 		rules.Changed = a.later(old.Changed)
 		previous.Before = rules.Changed
+		tx.Log(rulesEntry(f, change))
 		if err := cmp.Or(putRules(tx, rules, f.Force), tx.MergePreviousRules(previous)); err != nil || f.Force {
 			return err
 		}

@@ -77,6 +77,7 @@ func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from cal
 	}
 	h.Membership, h.Changed = &store.Membership{Token: hash, Lifetime: token.Lifetime, Ephemeral: token.Ephemeral, Adopted: j.Certificate != ""}, store.Later(a.Now(), h.Changed)
 	h.Membership.Since = time.Now().UTC()
+	defer tx.ActAs(from.addr.Addr().Unmap().String())()
 	token.Used++
 	if err := tx.PutToken(token); err != nil {
 		return nil, err

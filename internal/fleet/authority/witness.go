@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/protocol"
@@ -161,7 +162,7 @@ func (a *authority) addRecords(ctx context.Context, u *protocol.Update, r *syncR
 func (a *authority) addPage(tx *store.Tx, u *protocol.Update, r *syncRequest) error {
 	seq := *r.Ledger
 	a.witnesses.hear(r.from, seq)
-	rows, err := tx.RowsAfter(seq)
+	rows, err := tx.RowsAfter(seq, time.Now())
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"laneway/internal/units"
 )
 
 // Blocklist returns, sorted, the fingerprints that hosts must refuse at a time.
@@ -103,5 +105,10 @@ func (tx *Tx) block(fingerprints, byOperator []string) error {
 	if err := tx.noteLapses(staying); err != nil {
 		return err
 	}
-	return putSetting(tx, blocklistID, slices.Sorted(maps.Keys(bare)))
+	next := slices.Sorted(maps.Keys(bare))
+	added := slices.DeleteFunc(slices.Clone(next), func(f string) bool { _, known := slices.BinarySearch(earlier, f); return known })
+	if len(added) > 0 {
+		tx.Log(Entry{Action: ActionBlock, Detail: units.Count(len(added), "fingerprint") + ", the first being " + added[0]})
+	}
+	return putSetting(tx, blocklistID, next)
 }

@@ -101,7 +101,7 @@ func (s *Snapshot) read(tx *Tx) (err error) {
 		return err
 	}
 	for seq := int64(0); ; seq = s.rows[len(s.rows)-1].Seq {
-		page, err := tx.RowsAfter(seq)
+		page, err := tx.RowsAfter(seq, time.Time{})
 		if err != nil {
 			return err
 		}

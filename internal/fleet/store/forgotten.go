@@ -60,7 +60,7 @@ func (tx *Tx) DropExpired(now time.Time) (int, error) {
 	hosts, hostsErr := column[int64](tx, `DELETE FROM hosts WHERE drop_at > 0 AND drop_at <= $1 RETURNING drop_at`, now.Unix())
 	tokens, err := column[int64](tx, `DELETE FROM tokens WHERE drop_at <= $1 RETURNING drop_at`, now.Unix())
 	clear(tx.rows)
-	if err := cmp.Or(hostsErr, err); err != nil {
+	if err := cmp.Or(hostsErr, err, tx.dropOldLog(now)); err != nil {
 		return 0, err
 	}
 	if dropped := slices.Concat(hosts, tokens); len(dropped) > 0 {

@@ -118,6 +118,7 @@ func (tx *Tx) PutImported(h *Host) error {
 	if changed, err := put(tx, hosts, h.ID, dropAt, h); err != nil || !changed {
 		return err
 	}
+	tx.logHost(old, h)
 	was, is := indexOf(old), indexOf(h)
 	return cmp.Or(
 		reindex(tx, "names", h.ID, was.names, is.names, func(name string) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"laneway/internal/fleet/policy"
@@ -100,7 +101,8 @@ func (tx *Tx) HostsAfter(seq int64) ([]string, error) {
 const PageRows = 500
 
 // RowsAfter returns the first of the rows that have changed since Head was seq, in the order of their changes.
-func (tx *Tx) RowsAfter(seq int64) (changed []Row, err error) {
+// It leaves out the rows of the log that a ledger need not keep past a time, which may be zero.
+func (tx *Tx) RowsAfter(seq int64, now time.Time) (changed []Row, err error) {
 	err = tx.each(func(rows *sql.Rows) error {
 		var r Row
 		err := rows.Scan(&r.Table, &r.ID, &r.Seq, &r.DropAt, (*[]byte)(&r.Body))
@@ -108,8 +110,8 @@ func (tx *Tx) RowsAfter(seq int64) (changed []Row, err error) {
 		return err
 	}, `SELECT 'hosts', id, seq, drop_at, body FROM hosts WHERE seq > $1
 		UNION ALL SELECT 'tokens', id, seq, drop_at, body FROM tokens WHERE seq > $1
-		UNION ALL SELECT 'settings', id, seq, drop_at, body FROM settings WHERE seq > $1
-		ORDER BY seq LIMIT $2`, seq, PageRows)
+		UNION ALL SELECT 'settings', id, seq, drop_at, body FROM settings WHERE seq > $1 AND (drop_at > $3 OR id NOT LIKE '`+logPrefix+`%')
+		ORDER BY seq LIMIT $2`, seq, PageRows, now.Unix())
 	return changed, err
 }
 
@@ -129,6 +131,9 @@ func (tx *Tx) Unseen(rows []Row) ([]Row, error) {
 // Merge adds what a row from another copy of the database knows. The order and the age of the rows
 // do not matter: none undoes a revocation, gives a token a use back, or replaces a later setting.
 func (tx *Tx) Merge(r Row, now time.Time) error {
+	if r.Table == settings && strings.HasPrefix(r.ID, logPrefix) {
+		return tx.mergeLog(r, now)
+	}
 	if forgotten, err := tx.hasForgotten(r, now); err != nil || forgotten {
 		return err
 	}

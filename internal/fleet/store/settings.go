@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -137,7 +138,7 @@ func putSetting[T any](tx *Tx, id string, value T) error {
 func (tx *Tx) Trust() (*Trust, error) { return setting[Trust](tx, trustID) }
 
 // PutTrust replaces them.
-func (tx *Tx) PutTrust(t *Trust) error { return putSetting(tx, trustID, t) }
+func (tx *Tx) PutTrust(t *Trust) error { return cmp.Or(tx.logTrust(t), putSetting(tx, trustID, t)) }
 
 // Rules returns the shared rules, or ErrEmpty.
 func (tx *Tx) Rules() (*policy.Rules, error) { return setting[policy.Rules](tx, rulesID) }

@@ -224,7 +224,7 @@ func (s *Store) transact(ctx context.Context, options *sql.TxOptions, f func(*Tx
 	if err := f(t); err != nil {
 		return err
 	}
-	if err := cmp.Or(t.putChanges(), t.flush()); err != nil {
+	if err := cmp.Or(t.putLog(), t.putChanges(), t.flush()); err != nil {
 		return err
 	}
 	committing = !options.ReadOnly

@@ -41,6 +41,9 @@ func (tx *Tx) Tokens() ([]*Token, error) {
 
 // PutToken adds or replaces a token.
 func (tx *Tx) PutToken(t *Token) error {
+	if err := tx.logToken(t); err != nil {
+		return err
+	}
 	_, err := put(tx, tokens, t.Hash, t.Expires.Add(tokenMemory).Unix(), t)
 	return err
 }

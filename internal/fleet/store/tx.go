@@ -33,6 +33,9 @@ type Tx struct {
 	addresses    addressSurvey
 	server       string         // see dialect.readHead
 	skew         *time.Duration // see clockSkew
+	// entries are for the log, and actor is as in ActAs.
+	entries []Entry
+	actor   string
 	// silence ends the transaction, unless another statement begins in time.
 	silence *time.Timer
 }
