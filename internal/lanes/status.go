@@ -1,11 +1,14 @@
 package lanes
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
 
+	"laneway/internal/dispersion"
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
@@ -55,6 +58,8 @@ type Status struct {
 	MaxBottlenecks, RxMaxBottlenecks int
 	// TxShare and RxShare are the bytes a second that a trunk's budget allows each way, or 0.
 	TxShare, RxShare float64
+	// RxPaths is what the peer's trains have shown of slow paths.
+	RxPaths dispersion.Tally[string]
 	// PeerVersion is the peer's own text. PeerCondition is its Options.Condition, or 0 if that is not known.
 	PeerVersion   string
 	PeerCondition uint32
@@ -142,6 +147,7 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	s.RxLoss, s.RxLossLight = k.summary.rxLoss.steady(k.summary.peerSent(), now)
 	s.TxLosing, s.RxLosing = k.summary.txLoss.goesOn(now), k.summary.rxLoss.goesOn(now)
 	s.TxShare, s.RxShare = k.tunnel.Shares(now)
+	s.RxPaths = k.rxPaths()
 	if k.summary.fresh(now) {
 		s.PeerCondition, s.RxBottlenecks = k.summary.peer.Condition, int(k.summary.peer.Bottlenecks)
 	}
@@ -156,6 +162,18 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 		s.WhyNoLanes = k.whyNoLanes()
 	}
 	return s, true
+}
+
+func (k *driver) rxPaths() dispersion.Tally[string] {
+	t, slow := k.tunnel.PathRates(), ""
+	switch {
+	case t.Slow == 0:
+	case t.Path.Fixed():
+		slow = k.describe(&path.Path{Route: t.Path})
+	default:
+		slow = fmt.Sprintf("%s->:%d", t.Path.Addr, k.host.Ports[t.Path.Port])
+	}
+	return dispersion.Tally[string]{Timed: t.Timed, Slow: t.Slow, Usual: t.Usual, SlowRate: t.SlowRate, Path: slow}
 }
 
 // atMost returns how many bottlenecks there are if each lane that waits has its own, given how many are known.

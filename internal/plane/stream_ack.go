@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"laneway/internal/dispersion"
 	"laneway/internal/mono"
 	"laneway/internal/repair"
 	"laneway/internal/wire"
@@ -12,6 +13,8 @@ type legAcks struct {
 	timer streamTimer
 	// trains says that the last chunk was of one.
 	trains bool
+	timing dispersion.Train
+	path   dispersion.Leg
 }
 
 // acknowledge sends r's Ack if it is due, and otherwise sets its timer. The caller has locked r.

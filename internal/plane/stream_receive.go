@@ -55,6 +55,7 @@ func (in *Inbound) chunk(d *datagram, now mono.Time) {
 		d.rx.acks = new(legAcks)
 	}
 	d.rx.acks.trains = d.inTrain()
+	d.timeTrain(now)
 	d.decapsulateECN(d.chunk.ECN(), now)
 	c := &in.chunks
 	if in.count > 0 && d.Counter == c.Counter+in.count && d.ecn == c.ecn &&

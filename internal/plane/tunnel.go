@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"laneway/internal/dispersion"
 	"laneway/internal/ecn"
 	"laneway/internal/firewall"
 	"laneway/internal/index"
@@ -77,10 +78,11 @@ type Tunnel struct {
 	rank                        ranking.Tunnel
 	validation                  validation
 
-	last     lastTraffic
-	reported lastEvents
-	former   formerLanes
-	relays   []*Relay // belongs to the control goroutine
+	last      lastTraffic
+	reported  lastEvents
+	former    formerLanes
+	pathRates dispersion.Judge[Path]
+	relays    []*Relay // belongs to the control goroutine
 }
 
 // session is the two directions of one pair of keys.

@@ -1,0 +1,128 @@
+// Package dispersion finds the paths from a peer that are much slower than its others. A train leaves back to back, and
+// arrives no faster than the narrowest link on its path, whoever else uses that (Keshav's packet pair, 1991).
+// It only observes, and has no clock. Rates are in bytes a second. journal/night-report.md has the figures.
+package dispersion
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"laneway/internal/mono"
+)
+
+const (
+	// A train that took less than resolution was too quick to time, as network cards deliver in batches.
+	resolution = 200 * time.Microsecond
+	// A path is slow if the usual one is slowFactor times as fast, by knownAfter timings or more.
+	slowFactor, knownAfter = 3, 6
+	// A leg that stays on its path is counted again after recount.
+	recount = 10 * time.Second
+	// leastStep is the part of an octave by which a settled estimate follows each timing.
+	leastStep = 1.0 / 32
+)
+
+// Train times those of one leg. Its zero value is ready.
+type Train struct {
+	// next is the counter that would continue the train in hand, or 0 if there is none.
+	next uint64
+	last mono.Time
+	// gaps are the times between its arrivals, and longest the greatest of them. count is their number.
+	gaps, longest gap
+	count         int
+}
+
+// gap is a time that ended with the arrival of some bytes.
+type gap struct {
+	time  time.Duration
+	bytes int
+}
+
+// Arrive takes some datagrams of a train, which came at one time. It returns the rate of a train that has ended, or else 0.
+// One whose end is lost, as in a slow path's short queue, ends with the next datagram.
+func (t *Train) Arrive(counter uint64, datagrams, bytes int, ends bool, at mono.Time) (rate float64) {
+	if counter != t.next {
+		rate = t.end()
+	} else if g := (gap{at.Sub(t.last), bytes}); g.time >= 0 {
+		t.gaps, t.count = gap{t.gaps.time + g.time, t.gaps.bytes + g.bytes}, t.count+1
+		if g.time >= t.longest.time {
+			t.longest = g
+		}
+	}
+	t.next, t.last = counter+uint64(datagrams), at
+	if ends {
+		return max(rate, t.end())
+	}
+	return rate
+}
+
+// end leaves out the longest gap, since a pause makes one long and a slow link all.
+func (t *Train) end() (rate float64) {
+	if t.count >= 2 {
+		rate = float64(t.gaps.bytes-t.longest.bytes) / max(t.gaps.time-t.longest.time, resolution).Seconds()
+	}
+	*t = Train{}
+	return rate
+}
+
+// Leg is what has been made of one path's timings. Its zero value has had none.
+type Leg struct {
+	counted mono.Time
+	// slow is how many of the latest in a row were.
+	slow int
+	// blamed says that it has been counted as slow since it was last counted.
+	blamed bool
+}
+
+// Tally is running totals. P names a path.
+type Tally[P any] struct {
+	// Timed counts the paths, once for every recount that each was used, and Slow those of them that were.
+	Timed, Slow uint64
+	// Usual is the rate of the peer's typical path. SlowRate and Path are those of the latest slow one.
+	Usual, SlowRate float64
+	Path            P
+}
+
+// Judge compares the paths from one peer. Any goroutine may use it. Its zero value is ready.
+type Judge[P any] struct {
+	mu      sync.Mutex
+	tally   Tally[P]
+	timings int
+}
+
+// Add takes a timing of a leg's path. The caller owns the leg.
+func (j *Judge[P]) Add(l *Leg, path P, rate float64, now mono.Time) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.follow(rate)
+	if j.timings < knownAfter {
+		return
+	}
+	if l.counted == 0 || now.Sub(l.counted) >= recount {
+		l.counted, l.blamed = now, false
+		j.tally.Timed++
+	}
+	if l.slow++; slowFactor*rate > j.tally.Usual {
+		l.slow = 0
+	}
+	if l.slow >= 2 && !l.blamed {
+		l.blamed, j.tally.SlowRate, j.tally.Path = true, rate, path
+		j.tally.Slow++
+	}
+}
+
+// follow keeps Usual above two timings in three, so that half of the paths may be slow. Its steps shrink.
+func (j *Judge[P]) follow(rate float64) {
+	if j.timings++; j.timings == 1 {
+		j.tally.Usual = rate
+	}
+	step := math.Exp2(max(2/float64(j.timings), leastStep))
+	j.tally.Usual = min(max(rate, j.tally.Usual/step), j.tally.Usual*step*step)
+}
+
+// Tally returns a copy.
+func (j *Judge[P]) Tally() Tally[P] {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.tally
+}
