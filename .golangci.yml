@@ -53,12 +53,13 @@ linters:
             - {pkg: laneway/internal/knownbug, desc: *later}
         wiring:
           list-mode: lax
-          files: ["!$test", "**/internal/**", *proof, &wiring "!**/internal/{daemon,api,nebulaapi,metrics,doctor,hostload,logging,cli}/**"]
+          files: ["!$test", "**/internal/**", *proof, &wiring "!**/internal/{daemon,api,nebulaapi,metrics,observe,doctor,hostload,logging,cli}/**"]
           deny:
             - {pkg: laneway/internal/daemon, desc: *later}
             - {pkg: laneway/internal/api, desc: *later}
             - {pkg: laneway/internal/nebulaapi, desc: *later}
             - {pkg: laneway/internal/metrics, desc: *later}
+            - {pkg: laneway/internal/observe, desc: *later}
             - {pkg: laneway/internal/doctor, desc: *later}
             - {pkg: laneway/internal/hostload, desc: *later}
             - {pkg: laneway/internal/logging, desc: *later}

@@ -68,6 +68,7 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 | [A host that starts](starting-gate.md) | It admits nobody until its policy is confirmed |
 | [No TUN device](userspace.md), [no UDP](tcp-carrier.md) | Rented containers run on gVisor's TCP/IP, and fall back to TLS to a relay |
 | [Upgrades](upgrade.md) | A daemon hands its tunnels to the next with no gap |
+| [The night's report](night-report.md) | What hosts tell the authority, how a week is bounded, and how a slow path is told |
 | [The verdict](verdict.md) | How `status` says why a transfer is slow |
 
 ## Proof

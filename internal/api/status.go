@@ -280,10 +280,11 @@ type Lane struct {
 	Remote    netip.AddrPort `json:"remote"`
 	Traffic
 	RTTMillis   float64 `json:"rtt_ms"`
-	QueueMillis float64 `json:"queue_ms"` // delay above the path's least
-	Loss        float64 `json:"loss"`     // of what we sent, from 0 to 1
-	Flows       int     `json:"flows"`    // heavy ones that we send
-	Full        bool    `json:"full"`     // the path that we send on is at its limit
+	QueueMillis float64 `json:"queue_ms"`           // delay above the path's least
+	Loss        float64 `json:"loss"`               // of what we sent, from 0 to 1
+	Flows       int     `json:"flows"`              // heavy ones that we send
+	Full        bool    `json:"full"`               // the path that we send on is at its limit
+	RxFlows     int     `json:"rx_flows,omitempty"` // heavy ones that the peer sends
 	RxFull      bool    `json:"rx_full"`
 	RxLoss      float64 `json:"rx_loss"` // of what the peer sent
 	TxLost      uint64  `json:"tx_lost"` // datagrams, since the lane opened

@@ -23,6 +23,7 @@ import (
 	"laneway/internal/metrics"
 	"laneway/internal/mono"
 	"laneway/internal/nic"
+	"laneway/internal/observe"
 	"laneway/internal/packet"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
@@ -55,8 +56,9 @@ type parts struct {
 	tableBytes  int         // see fitMemory
 	names       chan string // to look up again
 	tables      *bound.Reporter
-	exporter    *metrics.Exporter           // nil until the parts run
-	agent       atomic.Pointer[agent.Agent] // nil unless one runs
+	exporter    *metrics.Exporter                // nil until the parts run
+	agent       atomic.Pointer[agent.Agent]      // nil unless one runs
+	observer    atomic.Pointer[observe.Observer] // nil unless a fleet wants summaries
 }
 
 // assemble builds the parts on an open edge. It starts no goroutine, and makes no netlink dump, as traffic may be waiting.
@@ -213,6 +215,9 @@ func (p *parts) resolve(name string) {
 
 func (p *parts) tunnelEnded(last mesh.PeerStatus, now mono.Time) {
 	p.lateSenders.add(last, now)
+	if o := p.observer.Load(); o != nil {
+		o.End(observedPeer(last, now), time.Now())
+	}
 	if p.exporter != nil {
 		p.exporter.TunnelEnded(describePeer(last, now, time.Now()))
 	}

@@ -17,6 +17,7 @@ import (
 	"laneway/internal/fleet/gossip"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
+	"laneway/internal/fleet/summary"
 	"laneway/internal/lanes"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
@@ -43,6 +44,7 @@ type follower struct {
 	*settings
 	version  string
 	snapshot func(context.Context) (*api.Status, error)
+	observe  func(context.Context, *summary.Sender)
 	running  context.Context // the daemon's, as the services that a change restarts outlast the agent
 	stop     func()
 }
@@ -71,7 +73,7 @@ func newFollower(b *backend) *follower {
 		m := b.settings.current.Load().member
 		return m == nil || m.gate.Carries(peer)
 	})
-	return &follower{settings: b.settings, version: b.version, snapshot: b.snapshot}
+	return &follower{settings: b.settings, version: b.version, snapshot: b.snapshot, observe: b.observe}
 }
 
 // start runs an agent, unless one runs or the host follows no fleet.
@@ -86,6 +88,7 @@ func (f *follower) start(ctx context.Context) {
 	var running sync.WaitGroup
 	f.parts.agent.Store(a)
 	running.Go(func() { a.Run(ctx) })
+	running.Go(func() { f.observe(ctx, &a.Summaries) })
 	f.stop = func() { cancel(); running.Wait() }
 }
 

@@ -121,6 +121,7 @@ func describeLane(l lanes.LaneStatus) api.Lane {
 		Loss:          l.Loss,
 		Flows:         l.Flows,
 		Full:          l.Full,
+		RxFlows:       l.RxFlows,
 		RxFull:        l.RxFull,
 		FullUnknown:   l.FullUnknown,
 		RxFullUnknown: l.RxFullUnknown,

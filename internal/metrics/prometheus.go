@@ -33,9 +33,13 @@ const (
 var notInName = regexp.MustCompile(`[^a-zA-Z0-9_:]`)
 
 func servePrometheus(ctx context.Context, listener net.Listener, c config.Stats, source Source, l *ledger, log *slog.Logger) {
+	serveScrapes(ctx, listener, scrapeHandler(ctx, c, source, l), log)
+}
+
+func serveScrapes(ctx context.Context, listener net.Listener, handler http.Handler, log *slog.Logger) {
 	errorLog := slog.NewLogLogger(log.Handler(), slog.LevelDebug)
 	server := &http.Server{
-		Handler: scrapeHandler(ctx, c, source, l), ErrorLog: errorLog,
+		Handler: handler, ErrorLog: errorLog,
 		ReadTimeout: exchangeTimeout, WriteTimeout: exchangeTimeout,
 	}
 	server.SetKeepAlivesEnabled(false) // or idle scrapers would hold all of maxScrapers
@@ -46,19 +50,19 @@ func servePrometheus(ctx context.Context, listener net.Listener, c config.Stats,
 }
 
 func scrapeHandler(ctx context.Context, c config.Stats, source Source, l *ledger) http.Handler {
+	return handlerAt(c.Path, &collector{keeps: min(c.Interval, maxStaleness), fetch: func() (all []prometheus.Metric, err error) {
+		err = l.read(ctx, source, func(status *api.Status) { all = convert(status, c, l) })
+		return all, err
+	}})
+}
+
+func handlerAt(path string, own ...prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(
-		&collector{config: c, fetch: func() (all []prometheus.Metric, err error) {
-			err = l.read(ctx, source, func(status *api.Status) { all = convert(status, c, l) })
-			return all, err
-		}},
-		collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-	)
+	registry.MustRegister(append(own, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))...)
 	scrape := promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 	// Not a ServeMux, which panics on a path that is not one of its patterns.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !servesPath(c.Path, r.URL.Path) {
+		if !servesPath(path, r.URL.Path) {
 			http.NotFound(w, r)
 			return
 		}
@@ -73,8 +77,8 @@ func servesPath(configured, asked string) bool {
 
 // collector reads the status when it is scraped, so an unwatched daemon does no work for it.
 type collector struct {
-	config config.Stats
-	fetch  func() ([]prometheus.Metric, error)
+	keeps time.Duration // what it has fetched
+	fetch func() ([]prometheus.Metric, error)
 
 	mu      sync.Mutex
 	cached  []prometheus.Metric
@@ -93,7 +97,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 			out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 			return
 		}
-		c.cached, c.expires = all, time.Now().Add(min(c.config.Interval, maxStaleness))
+		c.cached, c.expires = all, time.Now().Add(c.keeps)
 	}
 	for _, m := range c.cached {
 		out <- m

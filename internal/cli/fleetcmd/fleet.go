@@ -30,7 +30,7 @@ present directory if it has a ca.key, or else ` + systemDir + `.`,
 	cmd.PersistentFlags().String("dir", "", "the network's directory")
 	cmd.PersistentFlags().Bool("json", false, "print JSON")
 	cmd.AddCommand(serveCommand(), tokenCommand(), statusCommand(), revokeCommand(), policyCommand(), groupsCommand(),
-		logCommand(), rotateCommand(), trustCommand(), backupCommand(), exportCommand())
+		logCommand(), reportCommand(), rotateCommand(), trustCommand(), backupCommand(), exportCommand())
 	return cmd
 }
 

@@ -17,10 +17,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/config"
+	"laneway/internal/fleet/archive"
 	"laneway/internal/fleet/authority"
 	"laneway/internal/fleet/keyring"
 	"laneway/internal/fleet/store"
 	"laneway/internal/logging"
+	"laneway/internal/metrics"
 	"laneway/internal/nldump"
 )
 
@@ -28,9 +30,9 @@ import (
 const importGap = 5 * time.Second
 
 type serveOptions struct {
-	listen, database string
-	advertise        []string
-	trustDatabase    bool
+	listen, database, metrics string
+	advertise                 []string
+	trustDatabase             bool
 }
 
 func serveCommand() *cobra.Command {
@@ -55,6 +57,7 @@ or a majority of three or more, has handed back whatever it lacks.
 	f.StringVar(&o.listen, "listen", ":4280", "the `ADDR:PORT` to listen on")
 	f.StringSliceVar(&o.advertise, "advertise", nil, "each `HOST[:PORT]` at which hosts reach it, if not at this machine's own addresses")
 	f.StringVar(&o.database, "database", "", "a PostgreSQL `URL`, or fleet.db to leave one that is gone for good")
+	f.StringVar(&o.metrics, "metrics", "", "serve Prometheus metrics at this `ADDR:PORT`, with no authentication")
 	f.BoolVar(&o.trustDatabase, "trust-database", false, "go on without the lighthouses that do not answer, once the running hosts have had time to report")
 	return cmd
 }
@@ -99,9 +102,20 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	format := config.Default().Logging
 	format.JSON = f.form == asJSON
 	log := logging.New(lines, format).Logger
+	summaries := archive.NewWriter(f.File(archive.Folder), log)
+	counters := metrics.NewAuthority(f.Status, summaries.Stats)
+	if o.metrics != "" {
+		scraped, err := net.Listen("tcp", o.metrics)
+		if err != nil {
+			return fmt.Errorf("--metrics: %w", err)
+		}
+		group.Go(func() error { counters.Serve(ctx, scraped, log); return nil })
+	}
+	group.Go(func() error { summaries.Run(ctx); return nil })
 	group.Go(func() error {
 		return authority.Serve(ctx, listener, authority.Options{
 			Store: f.Store, Keys: keys, Addresses: addresses, IsOwn: isOwn, TrustDatabase: o.trustDatabase, Log: log, Now: time.Now,
+			Summaries: summaries, Answered: counters.Answered,
 		})
 	})
 	group.Go(func() error { f.followDirectory(keys, log); return nil })

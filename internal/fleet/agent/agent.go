@@ -19,6 +19,7 @@ import (
 	"laneway/internal/fleet/gossip"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
+	"laneway/internal/fleet/summary"
 	"laneway/internal/pki"
 	"laneway/internal/statedir"
 )
@@ -72,6 +73,8 @@ type Status struct {
 // Agent is safe for concurrent use.
 type Agent struct {
 	Options
+	// Summaries is for the daemon to fill.
+	Summaries summary.Sender
 	// inbox holds peers' messages. One with no body stands for a new tunnel.
 	inbox  chan gossip.Message
 	pinged chan netip.Addr

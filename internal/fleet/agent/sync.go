@@ -109,6 +109,9 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 	if quiet := update.Policy == nil && update.Records == nil; quiet || time.Since(s.problemsAt) > problemsAge {
 		s.listProblems(ctx)
 	}
+	if wait && !update.HasNews() { // so none joins the crowd at an authority that has just started
+		s.Summaries.Send(ctx, s.client)
+	}
 	return nil
 }
 

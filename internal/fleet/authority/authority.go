@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/config"
+	"laneway/internal/fleet/archive"
 	"laneway/internal/fleet/keyring"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/store"
@@ -35,6 +36,10 @@ type Options struct {
 	Log           *slog.Logger
 	// Now is the clock by which certificates and tokens expire.
 	Now func() time.Time
+	// Summaries keeps the hosts', unless it is nil.
+	Summaries *archive.Writer
+	// Answered, if set, is told of each request but a hello.
+	Answered func(path string, status int)
 }
 
 type authority struct {

@@ -5,8 +5,10 @@ import (
 	"crypto/ecdh"
 	"net"
 	"net/http"
+	"time"
 
 	"laneway/internal/fleet/protocol"
+	"laneway/internal/fleet/store"
 )
 
 // connection is what one has shown so far. Its requests come one after another.
@@ -16,6 +18,9 @@ type connection struct {
 	key           []byte
 	// newcomer says that the key's last join was refused for load, and was no repeated one.
 	newcomer bool
+	// host is whom the key's last sync, at synced, found it to be.
+	host   store.Issued
+	synced time.Time
 }
 
 type connectionKey struct{}

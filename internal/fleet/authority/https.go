@@ -54,6 +54,9 @@ func (a *authority) serveHTTPS(ctx context.Context, listener net.Listener) error
 	mux.Handle("POST "+protocol.SyncPath, endpoint[protocol.Sync, protocol.Update]{a, protocol.MaxRequest, a.screenStranger, a.sync})
 	mux.Handle("POST "+protocol.RestorePath, endpoint[protocol.Restore, protocol.Update]{a, protocol.MaxTransfer, a.screenRestore, a.restore})
 	mux.Handle("POST "+protocol.ListedPath, endpoint[protocol.Lookup, policy.Holders]{a, protocol.MaxRequest, a.screenMember, (&holders{authority: a, turn: newTurn()}).lookUp})
+	if a.Summaries != nil {
+		mux.Handle("POST "+protocol.SummaryPath, endpoint[protocol.Summary, protocol.Receipt]{a, protocol.MaxSummary, a.screenSynced, a.takeSummary})
+	}
 	server := &http.Server{
 		Handler: mux, BaseContext: func(net.Listener) context.Context { return ctx }, ErrorLog: slog.NewLogLogger(a.Log.Handler(), slog.LevelDebug),
 		ConnContext: withConnection, MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTime, ReadTimeout: requestTime, WriteTimeout: 2 * requestTime,
@@ -120,6 +123,7 @@ func (e endpoint[T, Reply]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	from := caller{addr: netip.MustParseAddrPort(r.RemoteAddr), conn: r.Context().Value(connectionKey{}).(*connection)}
 	update, err := e.answer(w, r, from)
 	if err == nil {
+		e.count(r, http.StatusOK)
 		reply(w, http.StatusOK, update)
 		return
 	}
@@ -139,7 +143,15 @@ func (e endpoint[T, Reply]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		e.failures.count(from.addr.Addr())
 		e.Log.Info("Refused a request", "path", r.URL.Path, "from", from.addr, "reason", refusal.Reason)
 	}
+	e.count(r, refusal.Status)
 	reply(w, refusal.Status, refusal)
+}
+
+// count leaves out a request whose host has gone.
+func (a *authority) count(r *http.Request, status int) {
+	if a.Answered != nil && r.Context().Err() == nil {
+		a.Answered(r.URL.Path, status)
+	}
 }
 
 func (e endpoint[T, Reply]) answer(w http.ResponseWriter, r *http.Request, from caller) (_ *Reply, err error) {

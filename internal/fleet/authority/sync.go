@@ -115,6 +115,7 @@ func (a *authority) syncInRound(ctx context.Context, r *syncRequest) (*protocol.
 		SlowClock: !r.Time.IsZero() && time.Since(r.Time) > pki.ClockSlack, Sections: r.Sections, Settings: r.Settings,
 	})
 	r.visit.noteTime(r.Time)
+	r.from.conn.host, r.from.conn.synced = r.host.Current, time.Now()
 	return a.awaitNews(ctx, r, s.round)
 }
 
