@@ -79,6 +79,8 @@ docs/lab.md explains the table. The exit status is 0 only if every promise was k
 	flags.Float64Var(&o.NebulaShare, "stock", 0, "`share` of the render hosts that run Nebula, from 0 to 1")
 	flags.StringVar(&o.Nebula, "nebula", "", "`path` of their binary (default Nebula "+binaries.Latest+")")
 	flags.IntVar(&o.DeadPaths, "dead", 0, "paths of each trunk that die for good, a quarter of --length into the first phase")
+	flags.IntVar(&o.SlowPaths, "slow", 0, "paths between the first two sites that have a tenth of their rate, which the limit ignores")
+	flags.IntVar(&o.Overloaded, "overload", 0, "render hosts of the second site whose daemons get 1% of a core")
 	flags.StringSliceVar(&f.killed, "kill", nil, "at that moment kill the first site's `filer` or lighthouse, and start it again after 1 s")
 	flags.IntVar(&o.Plain, "plain", 0, "endless transfers outside the tunnel, from the first site to each other")
 	flags.IntVar(&o.Rendering, "rendering", 0, "busy loops on each of the render hosts' cores")
@@ -87,6 +89,7 @@ docs/lab.md explains the table. The exit status is 0 only if every promise was k
 	flags.IntVar(&o.Span.Index, "index", 0, "this machine's place in --machines, from 0")
 	flags.BoolVar(&f.json, "json", false, "print each night as a line of JSON")
 	flags.StringVar(&f.svg, "svg", "", "draw the trunks' use and the finishing times in this `file`")
+	flags.StringVar(&o.Report, "report", "", "join the hosts to a fleet, and save the last night's 'laneway fleet report' in this `directory`")
 	flags.StringVar(&o.Keep, "keep-logs", "", "save logs and the first filer's status under this `directory`")
 	flags.BoolVar(&o.Profile, "profile", false, "with --keep-logs, also save CPU profiles of that filer and of many render hosts")
 	return cmd

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -70,6 +72,12 @@ func (ca *CA) UnmarshalBinary(b []byte) (err error) {
 	ca.cert, ca.key, err = cert.UnmarshalCertificateFromPEM(b)
 	ca.PEM = b[:len(b)-len(ca.key)]
 	return err
+}
+
+// Save writes the authority into a directory, as "laneway cert ca" would.
+func (ca *CA) Save(dir string) error {
+	key := cert.MarshalSigningPrivateKeyToPEM(ca.cert.Curve(), ca.key)
+	return cmp.Or(os.WriteFile(filepath.Join(dir, "ca.crt"), ca.PEM, 0o600), os.WriteFile(filepath.Join(dir, "ca.key"), key, 0o600))
 }
 
 // Issue makes a fresh key and certifies it for o's Name and Networks.

@@ -118,6 +118,9 @@ func (f *farm) build(ctx context.Context) (err error) {
 	if err := cmp.Or(f.shapeTrunks(), f.plugWires(), each(f.here(plan.Lighthouse, plan.Filer, plan.Render), f.prepare)); err != nil {
 		return err
 	}
+	if err := f.adopt(ctx); err != nil {
+		return err
+	}
 	if err := f.startServers(); err != nil {
 		return err
 	}
@@ -165,7 +168,7 @@ func (f *farm) shapeTrunks() error {
 			if t.From == t.To {
 				d = lab.Both
 			}
-			p := lab.Path{Rate: lab.Rate(rate * framing), Queue: f.Farm.QueueOf(t), Delay: f.Farm.RoundTrip(t) / 2, Loss: f.Farm.Loss}
+			p := lab.Path{Rate: lab.Rate(f.slowed(t, path, rate) * framing), Queue: f.Farm.QueueOf(t), Delay: f.Farm.RoundTrip(t) / 2, Loss: f.Farm.Loss}
 			if err := f.lab.SetPath(number, d, p); err != nil {
 				return err
 			}
@@ -186,6 +189,7 @@ func (f *farm) prepare(n *node) (err error) {
 		return err
 	}
 	o := lab.DaemonOptions{Binary: f.Subject.Binary, Settings: f.Subject.Settings, Limits: lab.Limits{CPUs: cpus, Nicer: trafficPriority}}
+	o.Cert.Groups = f.groups(n)
 	for site := range f.Farm.Sites {
 		o.Lighthouses = append(o.Lighthouses, f.first(site, plan.Lighthouse).machine)
 	}

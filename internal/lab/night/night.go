@@ -47,6 +47,9 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := f.saveFleetReport(ctx); err != nil {
+		return nil, err
+	}
 	f.Progress("checking the promises")
 	broken, err := f.brokenPromises(ctx)
 	if err != nil {
@@ -68,6 +71,11 @@ func (f *farm) run(ctx context.Context) (records []*record, failures []string, e
 	}
 	defer side.stop()
 	traffic.Sleep(ctx, f.Settle)
+	lift, err := f.overload()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { err = errors.Join(err, lift()) }()
 
 	outage, events := plan.Outage{Paths: f.DeadPaths, After: f.peak()}, []event{f.strike, f.runRealClients}
 	for _, b := range f.Bursts {

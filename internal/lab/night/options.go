@@ -1,6 +1,7 @@
 package night
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -72,6 +73,7 @@ type Options struct {
 	// RealClients has a few render hosts also copy a file with rsync, rclone and smbclient, in the first burst.
 	RealClients bool
 
+	Trouble
 	Span Span
 
 	// Keep, if set, is a directory for some daemons' logs, and the first filer's status after each burst.
@@ -98,7 +100,7 @@ func (o Options) Validate() error {
 	case o.Profile && o.Keep == "":
 		return errors.New("profiles need a directory to be kept in")
 	}
-	if err := o.checkSpan(); err != nil {
+	if err := cmp.Or(o.checkSpan(), o.checkTrouble()); err != nil {
 		return err
 	}
 	return o.checkSize()
