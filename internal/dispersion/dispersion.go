@@ -22,8 +22,8 @@ const (
 	leastStep = 1.0 / 32
 )
 
-// Train times those of one leg. Its zero value is ready.
-type Train struct {
+// train is one as it arrives.
+type train struct {
 	// next is the counter that would continue the train in hand, or 0 if there is none.
 	next uint64
 	last mono.Time
@@ -38,9 +38,13 @@ type gap struct {
 	bytes int
 }
 
-// Arrive takes some datagrams of a train, which came at one time. It returns the rate of a train that has ended, or else 0.
+// Arrive takes some of the leg's datagrams, which came at one time. It returns the rate of a train that has ended, or else 0.
 // One whose end is lost, as in a slow path's short queue, ends with the next datagram.
-func (t *Train) Arrive(counter uint64, datagrams, bytes int, ends bool, at mono.Time) (rate float64) {
+func (l *Leg) Arrive(inTrain bool, counter uint64, datagrams, bytes int, ends bool, at mono.Time) (rate float64) {
+	if !inTrain {
+		return 0
+	}
+	t := &l.train
 	if counter != t.next {
 		rate = t.end()
 	} else if g := (gap{at.Sub(t.last), bytes}); g.time >= 0 {
@@ -57,16 +61,17 @@ func (t *Train) Arrive(counter uint64, datagrams, bytes int, ends bool, at mono.
 }
 
 // end leaves out the longest gap, since a pause makes one long and a slow link all.
-func (t *Train) end() (rate float64) {
+func (t *train) end() (rate float64) {
 	if t.count >= 2 {
 		rate = float64(t.gaps.bytes-t.longest.bytes) / max(t.gaps.time-t.longest.time, resolution).Seconds()
 	}
-	*t = Train{}
+	*t = train{}
 	return rate
 }
 
 // Leg is what has been made of one path's timings. Its zero value has had none.
 type Leg struct {
+	train   train
 	counted mono.Time
 	// slow is how many of the latest in a row were.
 	slow int

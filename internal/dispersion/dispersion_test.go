@@ -13,7 +13,6 @@ const datagram = 1400
 
 // path delivers trains to one leg.
 type path struct {
-	Train
 	leg     Leg
 	rate    float64
 	counter uint64
@@ -28,7 +27,7 @@ func (p *path) deliver(sent, arrived, paused int) (rates []float64) {
 		if i == paused {
 			p.now = p.now.Add(30 * time.Millisecond)
 		}
-		if rate := p.Arrive(p.counter+uint64(i)+1, 1, datagram, i == sent-1, p.now); rate > 0 {
+		if rate := p.leg.Arrive(true, p.counter+uint64(i)+1, 1, datagram, i == sent-1, p.now); rate > 0 {
 			rates = append(rates, rate)
 		}
 	}

@@ -165,7 +165,7 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 }
 
 func (k *driver) rxPaths() dispersion.Tally[string] {
-	t, slow := k.tunnel.PathRates(), ""
+	t, slow := k.tunnel.PathRates.Tally(), ""
 	switch {
 	case t.Slow == 0:
 	case t.Path.Fixed():

@@ -13,7 +13,6 @@ type legAcks struct {
 	timer streamTimer
 	// trains says that the last chunk was of one.
 	trains bool
-	timing dispersion.Train
 	path   dispersion.Leg
 }
 

@@ -55,7 +55,10 @@ func (in *Inbound) chunk(d *datagram, now mono.Time) {
 		d.rx.acks = new(legAcks)
 	}
 	d.rx.acks.trains = d.inTrain()
-	d.timeTrain(now)
+	rate := d.rx.acks.path.Arrive(d.inTrain(), d.Counter, d.count(), len(d.body), d.chunk.Asks(), d.stamp)
+	if rate > 0 {
+		d.rx.lane.tunnel.PathRates.Add(&d.rx.acks.path, d.from, rate, now)
+	}
 	d.decapsulateECN(d.chunk.ECN(), now)
 	c := &in.chunks
 	if in.count > 0 && d.Counter == c.Counter+in.count && d.ecn == c.ecn &&

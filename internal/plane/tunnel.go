@@ -81,7 +81,7 @@ type Tunnel struct {
 	last      lastTraffic
 	reported  lastEvents
 	former    formerLanes
-	pathRates dispersion.Judge[Path]
+	PathRates dispersion.Judge[Path]
 	relays    []*Relay // belongs to the control goroutine
 }
 
