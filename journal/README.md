@@ -44,6 +44,7 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 | [Bulk in UDP](udp-bulk.md) | Which UDP flows get windows and repair, and when real-time ones do |
 | [Changing rates](changing-rates.md) | Why lanes stay apart on paths that keep slowing and speeding up |
 | [One judge of queues](one-judge-of-queues.md), [loss by trial](loss-by-trial.md) | How a path's own jitter and loss are told from congestion |
+| [Early acknowledgement](early-ack.md) | The daemon answers for a transfer, as a switch, and keeps each byte until its reader has it |
 | [Striping](striping.md) | One connection on every path, as a switch |
 | [Threads](threading.md), [workers](workers.md) | One worker carries a batch from read to write, and few run |
 | [Rate caps](caps-on-workers.md) | A packet passes a cap that has room, and the threads that fill one release it |

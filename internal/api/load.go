@@ -35,13 +35,14 @@ type Condition struct {
 	SocketDrops     bool `json:"socket_drops"` // datagrams overflowed its sockets
 	SendLinkFull    bool `json:"send_link_full"`
 	ReceiveLinkFull bool `json:"receive_link_full"`
+	EarlyAck        bool `json:"early_ack"` // lanes.early_ack is on
 	// The limits of tcp_wmem and tcp_rmem in bytes, or 0 if unknown.
 	TCPSendBuffer    int `json:"tcp_send_buffer"`
 	TCPReceiveBuffer int `json:"tcp_receive_buffer"`
 }
 
-func (c *Condition) flags() [4]*bool {
-	return [...]*bool{&c.ShortOfCPU, &c.SocketDrops, &c.SendLinkFull, &c.ReceiveLinkFull}
+func (c *Condition) flags() [5]*bool {
+	return [...]*bool{&c.ShortOfCPU, &c.SocketDrops, &c.SendLinkFull, &c.ReceiveLinkFull, &c.EarlyAck}
 }
 
 // Pack gives the form on the wire: a byte of flags, then each buffer as a byte of 8 × log2(bytes).

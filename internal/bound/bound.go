@@ -26,6 +26,7 @@ const (
 	InboundFlows
 	HeldBytes
 	RepairBytes
+	EarlyAck
 	LiveEvents
 	WantedEvents
 	HandshakeEvents
@@ -49,6 +50,7 @@ var tables = [numTables]struct{ name, effect string }{
 	InboundFlows:       {"inbound_flows", "flows of the peer that has the most are forgotten, and may lose packets in flight"},
 	HeldBytes:          {"held_bytes", "flows that change lane lose packets in flight"},
 	RepairBytes:        {"repair_bytes", "transfers from the peers that have the most waiting for repairs are slowed"},
+	EarlyAck:           {"early_ack", "some transfers wait for their readers to acknowledge them"},
 	LiveEvents:         {"live_events", "peers' control messages are dropped"},
 	WantedEvents:       {"wanted_events", "packets for hosts that have no tunnel yet are dropped"},
 	HandshakeEvents:    {"handshake_events", "handshakes are dropped unread"},

@@ -154,6 +154,7 @@ func settings(c *Config) []setting {
 		live("lanes.count", &c.Lanes.Count, integer(0, MaxLanes)),
 		live("lanes.open", &c.Lanes.Open, oneOf(OpenOnDemand, OpenAlways)),
 		live("lanes.windows", &c.Lanes.Windows, boolean),
+		live("lanes.early_ack", &c.Lanes.EarlyAck, boolean),
 		live("lanes.stripe", &c.Lanes.Stripe, boolean),
 		live("lanes.give_way", &c.Lanes.GiveWay, boolean),
 		live("lanes.links.use", &c.Lanes.Links.Use, oneOrMore(linkPattern)),

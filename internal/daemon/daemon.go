@@ -46,6 +46,7 @@ type parts struct {
 	plane       *plane.Plane
 	device      pump.Device
 	carrier     pump.Carrier
+	earlyAck    earlyAck
 	control     *control
 	mesh        *mesh.Mesh      // for the control goroutine only
 	heir        *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
@@ -83,6 +84,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		p.device = pump.TUN(edge.device, log.Logger, func() { p.plane.CountRefusedWrite() })
 		queueOf = edge.device.QueueOf
 		sockets.Link = edge.device.Index()
+		p.device = p.earlyAck.attach(p, id, sockets)
 		p.firewall.UseSockets(sockets.Accepted, &edge.history.Served)
 	}
 	if edge.stack != nil {
@@ -100,6 +102,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		Device:    p.device != pump.NoDevice{},
 		QueueOf:   queueOf,
 		BBRMinRTT: sockets.BBRMinRTT,
+		Promises:  p.earlyAck.table,
 		USO:       edge.device != nil && edge.device.Features().USO,
 		Epoch:     random.Uint64(),
 		NewIO:     output.NewIO,
@@ -114,7 +117,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	p.plane.SetCaps(cfg.Listen.RateCaps)
 	p.firewall.SetClasses(cfg.Traffic.Classes)
 	p.fitMemory()
-	p.tables = bound.NewReporter(log.Logger, &p.plane.Overflows, &p.control.inbox.overflows, p.firewall.Overflows(), p.dns.Overflows())
+	p.tables = bound.NewReporter(log.Logger, &p.plane.Overflows, &p.earlyAck.overflows, &p.control.inbox.overflows, p.firewall.Overflows(), p.dns.Overflows())
 	p.mesh, err = mesh.New(mesh.Options{
 		Config:      cfg,
 		Identity:    id,
@@ -127,7 +130,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		Start:       func(job mesh.Job) { p.control.jobs <- job },
 		Jobs:        cap(p.control.jobs),
 		Version:     version,
-		Condition:   func() uint32 { return edge.gauge.Load().Pack() },
+		Condition:   func() uint32 { return p.load().Pack() },
 		TunnelEnded: p.tunnelEnded,
 		Resolve:     p.resolve,
 		Directions:  p.directions,
@@ -174,6 +177,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 	group.Go(func() error {
 		return p.edge.planeAlarm.run(ctx, func() { p.edge.planeAlarm.ringBy(p.plane.Expire(mono.Now())) })
 	})
+	group.Go(func() error { return p.keepPromises(ctx) })
 	go p.saveCloses(ctx)
 	go p.saveHistory(ctx)
 	go p.storeNames(ctx)
@@ -191,6 +195,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 			case <-tick:
 				p.plane.Sweep(mono.Now())
 				p.firewall.Sweep(mono.Now())
+				p.earlyAck.sweep(mono.Now())
 				p.dns.Sweep(mono.Now())
 				p.tables.Check(mono.Now())
 				p.edge.ports.DiscardPunches()

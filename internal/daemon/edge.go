@@ -34,6 +34,7 @@ import (
 // edge is what a host holds open in the kernel.
 type edge struct {
 	state    statedir.Dir
+	ledger   string // see ledgerPath
 	history  *history
 	ports    *udp.Ports
 	carrier  *tcp.Carrier // which has ports behind it
@@ -54,8 +55,8 @@ type edge struct {
 	systemRoutes []config.UnsafeRoute
 	gauge        hostload.Gauge
 
-	controlAlarm, planeAlarm *alarm
-	opened                   []io.Closer
+	controlAlarm, planeAlarm, promiseAlarm *alarm
+	opened                                 []io.Closer
 }
 
 // openEdge takes the descriptors of old, unless that is nil. Its errors begin with the key to look at.
@@ -118,7 +119,7 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *sl
 		return nil, err
 	}
 	e.opened = append(e.opened, e.router)
-	for _, timer := range []**alarm{&e.controlAlarm, &e.planeAlarm} {
+	for _, timer := range []**alarm{&e.controlAlarm, &e.planeAlarm, &e.promiseAlarm} {
 		if *timer, err = newAlarm(); err != nil {
 			return nil, err
 		}

@@ -89,6 +89,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 		return err
 	}
 	d.edge.state = first.createState(d.log.Logger)
+	d.edge.ledger = d.ledgerPath()
 	d.edge.history = before.history
 	d.edge.history.recall(handedOver, d.edge.state, d.log.Logger)
 	current := &inForce{cfg: first.config(), id: first.id, member: first.member, left: first.left, history: before.history, blocklists: first.file.Blocklists}
@@ -187,7 +188,7 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 	group.Go(func() error {
 		defer finish()
 		p.resume()
-		p.control.run(ctx, p.mesh)
+		p.control.run(p.untilDrained(ctx, running), p.mesh)
 		return nil
 	})
 	p.start(running, group)

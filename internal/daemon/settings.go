@@ -71,6 +71,7 @@ func (s *settings) unlock() { <-s.changing }
 // begin starts the watchers and listeners, which close ends.
 func (s *settings) begin(ctx context.Context) {
 	e, c := s.parts.edge, s.current.Load()
+	s.parts.switchEarlyAck(c.cfg)
 	e.logFallbacks(s.parts.log.Logger, c.cfg)
 	_ = s.parts.control.call(ctx, func(mono.Time) {}) // so that DNS knows any inherited peers before it answers
 	refused := e.refused
@@ -197,6 +198,7 @@ func (s *settings) putInForce(ctx context.Context, next *inForce) error {
 	}); err != nil {
 		return err
 	}
+	p.switchEarlyAck(s.current.Load().cfg)
 	// A fleet's policy restarts no services, and may name this host's port.
 	if err := p.edge.carrier.Listen(s.current.Load().cfg.Relay.TCPListen); err != nil {
 		p.log.Warn("Cannot take the connections of hosts with no UDP", "error", err)

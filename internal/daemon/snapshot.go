@@ -87,6 +87,7 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 	carried := p.plane.Stats()
 	addPlane(s, carried)
 	s.Classes = describeClasses(b.settings.current.Load().cfg, &carried)
+	p.earlyAck.describe(s)
 	s.Trunks = describeTrunks(p.plane.Trunks(now))
 
 	rules := p.firewall.Stats()
@@ -135,7 +136,7 @@ func (b *backend) describeHost(peers []api.Peer, pending []api.Pending, now mono
 	if err := c.id.CheckOwn(wall); err != nil {
 		h.Distrusted = err.Error()
 	}
-	h.Load = b.parts.edge.gauge.Load()
+	h.Load = b.parts.load()
 	b.parts.edge.describe(&h, c.cfg)
 	return h
 }

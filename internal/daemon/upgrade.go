@@ -119,6 +119,9 @@ func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answe
 		err = &handover.Refusal{Reason: "with userspace.enabled the daemon holds the connections, and they would end with it", NeedsRestart: true}
 	}
 	if err == nil {
+		err = p.earlyAck.drain(ctx, upgradeDrain)
+	}
+	if err == nil {
 		err = p.control.call(ctx, func(mono.Time) { p.mesh.Preview(&setup) })
 	}
 	next := &succession{current: current, answer: answer}
@@ -135,6 +138,7 @@ func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answe
 	}
 	if err != nil {
 		_ = d.edge.tuneSockets(current.cfg) // the successor may have given them its own settings
+		p.earlyAck.resume()
 		d.carryOn(answer, err)
 		return nil
 	}

@@ -22,6 +22,8 @@ const (
 	defaultTCPBuffer = 4 << 20
 	// A buffer under smallTCPBuffer holds only a few offloaded packets, which costs CPU as well.
 	smallTCPBuffer = 256 << 10
+	// earlyRTT is promise.MinRTT, in milliseconds.
+	earlyRTT = 3
 	// sshWindow is the most that OpenSSH keeps in flight on a channel (CHAN_SES_WINDOW_DEFAULT).
 	sshPort, sshWindow = 22, 2 << 20
 	// Loss accounts for a rate within a factor of lossMargin of what TCP's equations give.
@@ -82,7 +84,7 @@ func (d *direction) cause() (api.Finding, bool) {
 		return warn("ssh_window", "OpenSSH has no setting for it: copy without ssh, as with rsync://, NFS or SMB, since the tunnel is encrypted already, or run several copies",
 			"ssh's window of 2 MiB is too small for the round trip of %s. It holds each connection to about %s.", units.Millis(rtt), units.Rate(d.flows[0].Rate))
 	case windowed:
-		return warn("tcp_buffers", fmt.Sprintf(`on both hosts: sysctl -w net.ipv4.tcp_wmem="4096 16384 %d" net.ipv4.tcp_rmem="4096 131072 %[1]d"`, max(16*limit, 64<<20)),
+		return warn("tcp_buffers", fmt.Sprintf(`on both hosts, set lanes.early_ack: true, or run: sysctl -w net.ipv4.tcp_wmem="4096 16384 %d" net.ipv4.tcp_rmem="4096 131072 %[1]d"`, max(16*limit, 64<<20)),
 			"TCP's buffers are too small for the round trip of %s. They hold each connection to about %s.", units.Millis(rtt), units.Rate(d.flows[0].Rate))
 	case full == 0:
 		return api.Finding{}, false
@@ -185,6 +187,11 @@ func (d *direction) windowBound() (rttMillis float64, limit int, ok bool) {
 	}
 	rttMillis = d.rttMillis(flow)
 	limit = min(cmp.Or(d.from.TCPSendBuffer, defaultTCPBuffer), cmp.Or(d.to.TCPReceiveBuffer, defaultTCPBuffer))
+	if d.from.EarlyAck && rttMillis >= earlyRTT { // the sender's buffer no longer counts, and the reader's only if its host holds nothing back
+		if limit = cmp.Or(d.to.TCPReceiveBuffer, defaultTCPBuffer); d.to.EarlyAck {
+			limit = math.MaxInt
+		}
+	}
 	if d.mayWaitForCPU(rttMillis) && limit >= smallTCPBuffer {
 		return 0, 0, false // larger buffers would only lengthen the daemon's queue
 	}

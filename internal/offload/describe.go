@@ -14,3 +14,12 @@ func DescribeTCP(b []byte, l4, headers, payload, segment int, v6 bool) {
 	}
 	v.put(b)
 }
+
+// Described reads the virtio header at the start of b. segment is 0 unless a super-packet follows, and summed says that its checksum is complete.
+func Described(b []byte) (segment int, summed bool) {
+	v := parseVirtio(b)
+	if v.gso != 0 {
+		return int(v.segment), false
+	}
+	return 0, v.flags&needsChecksum == 0
+}

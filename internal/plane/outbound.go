@@ -236,6 +236,9 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		o.plane.dropCapped(it.Segments())
 		return
 	}
+	if o.plane.cfg.Promises.Active() && !o.plane.cfg.Promises.Leave(b, f.way(&key), now) {
+		return
+	}
 	if it.passesCap {
 		o.capping.Use(len(it.Data))
 	}

@@ -42,6 +42,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/order"
 	"laneway/internal/packet"
+	"laneway/internal/promise"
 	"laneway/internal/recent"
 	"laneway/internal/replies"
 	"laneway/internal/route"
@@ -81,6 +82,8 @@ type Config struct {
 	QueueOf func(*packet.Flow) int
 	// BBRMinRTT is nic.Sockets.BBRMinRTT, or nil. It is called from any thread, with locks held.
 	BBRMinRTT func(local, remote netip.AddrPort) time.Duration
+	// Promises is nil unless the device is the kernel's.
+	Promises *promise.Table
 	// USO says that the device takes joined UDP datagrams.
 	USO bool
 	// NoECN neither sets nor reads the outer ECN field.

@@ -8,6 +8,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/packet"
 	"laneway/internal/place"
+	"laneway/internal/promise"
 	"laneway/internal/qos"
 	"laneway/internal/repair"
 	"laneway/internal/stripe"
@@ -139,6 +140,15 @@ func (w *writer) closeStream(f *flow, next *sender, now mono.Time) repair.Remain
 	streams.mu.Unlock()
 	w.sendStreams(now)
 	return rest
+}
+
+// way says how f's next packet leaves.
+func (f *flow) way(key *packet.Flow) promise.Way {
+	w := promise.Way{Streams: f.leg.takesStreams() && slices.Contains(f.tunnel.addrs, key.DstAddr())}
+	if f.stream != nil {
+		w.Queue, w.Guard = f.stream, &f.tunnel.peer.streams.mu
+	}
+	return w
 }
 
 // forward adds an item to f's stream, or else to the batch.

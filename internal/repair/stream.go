@@ -99,6 +99,8 @@ type Stream struct {
 	strictUntil mono.Time
 	// slowed is when tooDeep last said so.
 	slowed mono.Time
+	// fedUntil is when the fedTime of the last call of Room ends.
+	fedUntil mono.Time
 
 	// kept has the records with offsets, from the first that is not wholly acknowledged. They end at end.
 	kept fifo[Record]
@@ -126,7 +128,7 @@ func (s *Stream) Push(r Record, now mono.Time) bool {
 	if s.Empty() {
 		s.advanced = now
 	}
-	if n := s.waiting.len(); !s.hasRoom(now) && !s.waiting.all()[n-1].Retry {
+	if n := s.waiting.len(); now >= s.fedUntil && !s.hasRoom(now) && !s.waiting.all()[n-1].Retry {
 		last := s.waiting.popLast()
 		s.waitingBytes -= len(last.bytes)
 		s.shed(last, now)
@@ -325,10 +327,12 @@ func (s *Stream) dequeue(sub *subflow, now mono.Time) {
 		waited -= stripedQueue
 	}
 	var signal, drop bool
-	if rtt, _ := w.RTT(); sub.Leg.pacing == byTrains {
+	switch rtt, _ := w.RTT(); {
+	case now < s.fedUntil:
+	case sub.Leg.pacing == byTrains:
 		signal = !r.Retry && s.tooDeep(waited, rtt, now)
 		drop = signal && r.ecn == packet.NotECT && !sub.Leg.outlasts(s)
-	} else {
+	default:
 		signal = !r.Retry && now >= s.regrouped && s.queue.Signals(w, waited, len(r.bytes), s.waitingBytes, now)
 		stale := waited > w.MaxWait() && s.waitingBytes > 0 && (!r.Retry || waited > 2*Lifetime)
 		drop = (stale || signal && r.ecn == packet.NotECT) && (s.congested(now) || waited > w.Patience())

@@ -105,7 +105,7 @@ stats:
   lighthouse_metrics: true
 traffic:
   classes: [{group: render, proto: tcp, port: 2049, class: bulk}]
-lanes: {give_way: true, windows: true, stripe: true, links: {use: wg0, backup: [eth1, "wwan*"], never: eth0.7}, nat: {sessions: 200, scan: 0}, count: 16, open: always, ports: 50000-50127}
+lanes: {give_way: true, windows: true, stripe: true, early_ack: true, links: {use: wg0, backup: [eth1, "wwan*"], never: eth0.7}, nat: {sessions: 200, scan: 0}, count: 16, open: always, ports: 50000-50127}
 control: {socket: /run/x.sock}
 local_api:
   control: {enabled: false, socket: /run/c.sock, group: ops}

@@ -1,0 +1,27 @@
+package repair
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+)
+
+const (
+	// A stream that is fed should have leastBacklog waiting, and what its legs send in backlogTime. That bridges a pause of whoever feeds it.
+	leastBacklog = 192 << 10
+	backlogTime  = 10 * time.Millisecond
+	// fedTime is how long after a call of Room it counts as fed.
+	fedTime = time.Second
+)
+
+// Room returns how many more bytes should wait in s, and false if it has ended. The caller is taken to feed it no more than that,
+// so for a while its queue has nobody to slow down, and marks and drops nothing.
+func (s *Stream) Room(now mono.Time) (bytes int, ok bool) {
+	s.fedUntil = now.Add(fedTime)
+	var rate float64
+	for _, sub := range s.subflows {
+		rate += sub.Leg.Window.Capacity()
+	}
+	backlog := leastBacklog + int(min(rate*(backlogTime+s.maxLag).Seconds(), MaxBytes/16))
+	return max(0, backlog-s.waitingBytes), !s.Ended()
+}
