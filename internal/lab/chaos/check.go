@@ -166,6 +166,7 @@ func (w Wire) Violations() []string {
 
 func (r *Record) failover() Verdict {
 	v := Verdict{Promise: "Flows resume within 3 s, and TCP is byte-exact", Unit: "flows"}
+	r.noteResets(&v)
 	r.judgeWaits(&v)
 	for _, d := range r.Datagrams {
 		if r.lanewayEnds(d.Pair) > 0 {
@@ -182,7 +183,7 @@ func (r *Record) failover() Verdict {
 		refused := t.Received == 0 && slices.ContainsFunc(r.Faults, func(f Fault) bool {
 			return f.Kind == Kill && f.Parts(t.Pair) && t.At < f.end()+slack && t.At+t.Elapsed > f.At
 		})
-		if err := t.Err(); err != nil && !refused {
+		if err := t.Err(); err != nil && !refused && !r.resetByCrash(&t) {
 			v.violate("%v: %s started at %v: %v", t.Pair, t.Client, round(t.At), err)
 		}
 	}

@@ -83,6 +83,14 @@ func relayed(plant func(*Record)) func(*Record) {
 	}
 }
 
+// cutShort has a transfer of a fleet with lanes.early_ack end at 12 s, short of a byte.
+func cutShort(flow int, err string, faults ...Fault) func(*Record) {
+	return func(r *Record) {
+		t := &r.Transfers[flow]
+		r.EarlyAck, r.Faults, t.Received, t.Elapsed, t.Error = true, faults, t.Sent-1, 12*sec, err
+	}
+}
+
 func TestCheckerKeepsToEachPromisesScope(t *testing.T) {
 	const none, once, order, nebula, failover, orphans, madeUp = -1, 0, 1, 2, 3, 4, 5
 	kill := Fault{Kind: Kill, Host: "l2", At: 10 * sec, For: 2 * sec}
@@ -94,6 +102,11 @@ func TestCheckerKeepsToEachPromisesScope(t *testing.T) {
 		broken int
 	}{
 		"nothing":                                {func(*Record) {}, none},
+		"reset by its sender's crash":            {cutShort(0, "connection reset by peer", kill0), none},
+		"reset by its reader's crash":            {cutShort(0, "connection reset by peer", kill), failover},
+		"reset toward Nebula":                    {cutShort(1, "connection reset by peer", kill0), failover},
+		"ended cleanly by a crash":               {cutShort(0, "", kill0), failover},
+		"left hanging by a crash":                {cutShort(0, "i/o timeout", kill0), failover},
 		"duplicate":                              {func(r *Record) { r.Datagrams[0].Duplicates++ }, once},
 		"wrong sender":                           {func(r *Record) { r.Datagrams[2].WrongSender++ }, once},
 		"reordered from Nebula":                  {func(r *Record) { r.Datagrams[2].Reordered++ }, order},

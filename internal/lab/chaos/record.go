@@ -33,6 +33,8 @@ type Record struct {
 	Remainders  []Remainder `json:"remainders"`
 	// OrderedNetwork says that the network reorders no 5-tuple, except by a fault.
 	OrderedNetwork bool `json:"ordered_network,omitempty"`
+	// EarlyAck says that the Laneway hosts had lanes.early_ack.
+	EarlyAck bool `json:"early_ack,omitempty"`
 	// Overdue is the share of packets that the lab's own network delivered late, for lack of CPU.
 	Overdue float64 `json:"overdue,omitempty"`
 	// Control is the record of a fleet of Nebulas alone, under the same load and outages at the same time.

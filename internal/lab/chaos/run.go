@@ -168,6 +168,9 @@ func (r *run) readRecorder(recorder *Recorder) {
 	ledger.forgetLosses()
 	r.Locked(func() {
 		r.record.Ledger, r.record.Segments, r.record.Overdue = ledger, recorder.orders.result(names), r.lab.Overdue()
+		if r.record.EarlyAck = r.Settings["lanes.early_ack"] == true; r.record.EarlyAck {
+			r.record.forgetAnswered(names)
+		}
 		for i := range r.record.Transfers {
 			t := &r.record.Transfers[i]
 			end := netip.AddrPortFrom(overlay[t.To], t.Port)
