@@ -53,13 +53,16 @@ func (w *worker) read(s *source, into *udp.Reader) (messages []udp.Message, back
 		if err != nil {
 			w.fail(fmt.Errorf("read from a socket: %w", err))
 		}
-		if len(all) <= len(messages) {
+		if len(all) > len(messages) {
+			for i := len(messages); i < len(all); i++ {
+				size += len(all[i].Data)
+			}
+			messages, backlog = all, len(all)-len(messages) == limit
+		} else if backlog { // the last read took just what had come so far
+			backlog = false
+		} else {
 			return messages, false
 		}
-		for i := len(messages); i < len(all); i++ {
-			size += len(all[i].Data)
-		}
-		messages, backlog = all, len(all)-len(messages) == limit
 		place := placeOf(&messages[len(messages)-1])
 		if place == endOfTrain && waits == 1 {
 			s.trainWait -= s.trainWait / 32

@@ -34,6 +34,9 @@ func (s *pacedSocket) Read(_ *udp.Reader, limit int) ([]udp.Message, error) {
 	if s.waves[0] = s.waves[0][n:]; n < limit {
 		s.waves = s.waves[1:]
 	}
+	if n == 0 {
+		return nil, nil
+	}
 	return s.taken, nil
 }
 
@@ -46,6 +49,7 @@ func TestATrainIsReadWhole(t *testing.T) {
 		want  int
 	}{
 		"its rest is waited for":     {[][][]byte{{mid}, append(times(20, mid), last), {mid}}, true, 22},
+		"after a read that was full": {[][][]byte{{mid, mid}, {mid, last}}, true, 4},
 		"but not by a busy worker":   {[][][]byte{times(5, mid), {last}}, false, 5},
 		"and not for ever":           {slices.Repeat([][][]byte{{mid}}, 9), true, 1 + trainWaits},
 		"its end is lost":            {[][][]byte{{mid}}, true, 1},
