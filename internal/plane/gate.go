@@ -137,7 +137,7 @@ func (o *Outbound) releaseLine(g *gate.Gate[*Ingress], q *Ingress, now mono.Time
 func (o *Outbound) sendTaken(taken []gated, admit func(gated), now mono.Time) {
 	for i, b := range taken {
 		admit(b)
-		o.packets, o.used = o.packets+1, o.used+len(b.Raw)
+		o.packets, o.bytes = o.packets+1, o.bytes+len(b.Raw)
 		if o.Full() || i == len(taken)-1 {
 			o.Stamp()
 			o.send(now)

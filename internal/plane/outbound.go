@@ -39,19 +39,20 @@ type Outbound struct {
 	// Long doubles a batch's bytes. That saves CPU, but keeps a second thread waiting longer for its share of a flow.
 	Long bool
 
-	buf           []byte
-	used, packets int // of buf
-	pages         readPages
-	locked        []*Ingress
-	items         []item
-	groups        []group
-	merges        []merge
-	turns         []turnToSend // scratch
-	cutter        offload.Cutter
-	body          []byte   // scratch, for a marker or a head
-	releasing     *backlog // set if the packets come out of a rate cap
-	gated         bool     // set if they come out of a gate
-	datagram      cappedDatagram
+	buf []byte
+	// The batch has so many packets and bytes, and those that no stream has taken lie in buf[:used].
+	packets, bytes, used int
+	pages                readPages
+	locked               []*Ingress
+	items                []item
+	groups               []group
+	merges               []merge
+	turns                []turnToSend // scratch
+	cutter               offload.Cutter
+	body                 []byte   // scratch, for a marker or a head
+	releasing            *backlog // set if the packets come out of a rate cap
+	gated                bool     // set if they come out of a gate
+	datagram             cappedDatagram
 }
 
 // item is a packet of the batch, or a marker.
@@ -63,11 +64,17 @@ type item struct {
 	wait       wire.Wait
 	framing    framing
 	passesCap  bool
+	streamed   bool // a stream has its bytes
 	tail       tail.Plan
 	slice      int // the longest body, for the framings that slice
 	group      int // in Outbound.groups; -1 if the item is dropped
 	index      int // in Outbound.items
 	merge      int // in Outbound.merges, from 1; 0 for none
+}
+
+// streamedFrom reports whether it is the packet of a read, and a stream has taken it.
+func (it *item) streamedFrom(read []byte) bool {
+	return it.streamed && len(read) > offload.HeaderLen && &it.Data[0] == &read[offload.HeaderLen]
 }
 
 // group is the batch's share for one sender.
@@ -115,8 +122,12 @@ func (o *Outbound) Gather(q *Ingress, from Queue, now mono.Time) (read Gathered,
 			read.Acks++
 		}
 		o.offer(q, b, now)
-		o.used += size
-		o.packets++
+		o.packets, o.bytes = o.packets+1, o.bytes+size
+		if last := len(o.items) - 1; last >= 0 && o.items[last].streamedFrom(b) {
+			o.items = o.items[:last] // and the next read takes its room, which is in the cache
+		} else {
+			o.used += size
+		}
 	}
 	return read, nil
 }
@@ -129,7 +140,7 @@ func (o *Outbound) lock(q *Ingress) {
 
 // Full reports whether the batch must be stamped and flushed before more is gathered.
 func (o *Outbound) Full() bool {
-	return o.packets >= batchPackets || o.used > batchBytes && !o.Long || o.used > longBatchBytes
+	return o.packets >= batchPackets || o.bytes > batchBytes && !o.Long || o.bytes > longBatchBytes
 }
 
 // Stamp gives what was gathered its place in the order. Flush must follow.
@@ -141,7 +152,7 @@ func (o *Outbound) Stamp() {
 	for _, q := range o.locked {
 		q.mu.Unlock()
 	}
-	o.locked, o.used, o.packets = o.locked[:0], 0, 0
+	o.locked, o.packets, o.bytes, o.used = o.locked[:0], 0, 0, 0
 }
 
 // Flush seals and sends what Take read. If some of that waits at a cap, it also sends a share of what is due there.

@@ -159,6 +159,7 @@ func (o *Outbound) forward(it *item, f *flow, now mono.Time) {
 	}
 	o.plane.streams.trunks.Offer(&f.tunnel.peer.streams.trunk, len(it.Data), now)
 	o.touchStripe(f)
+	it.streamed = true
 	if it.SliceSegment() != 0 {
 		o.push(f, o.pages.record(&it.Super), it.Segments(), now)
 		return
