@@ -71,12 +71,13 @@ linters:
             - {pkg: laneway/internal/fleet, desc: *later}
         linux:
           list-mode: lax
-          files: ["!$test", "**/internal/**", *proof, *wiring, *fleet, &linux "!**/internal/{tun,udp,nic,nldump,affinity,pump,netstack,proxy,tcp,upgrade,dns,statedir,safefile}/**"]
+          files: ["!$test", "**/internal/**", *proof, *wiring, *fleet, &linux "!**/internal/{tun,udp,nic,nldump,affinity,rawcall,pump,netstack,proxy,tcp,upgrade,dns,statedir,safefile}/**"]
           deny:
             - {pkg: laneway/internal/tun, desc: *later}
             - {pkg: laneway/internal/udp, desc: *later}
             - {pkg: laneway/internal/nic, desc: *later}
             - {pkg: laneway/internal/affinity, desc: *later}
+            - {pkg: laneway/internal/rawcall, desc: *later}
             - {pkg: laneway/internal/pump, desc: *later}
             - {pkg: laneway/internal/netstack, desc: *later}
             - {pkg: laneway/internal/proxy, desc: *later}

@@ -54,6 +54,7 @@ type edge struct {
 	links        *uplink.Set
 	systemRoutes []config.UnsafeRoute
 	gauge        hostload.Gauge
+	memory       hostload.Memory
 
 	controlAlarm, planeAlarm, promiseAlarm *alarm
 	opened                                 []io.Closer

@@ -3,7 +3,6 @@ package daemon
 import (
 	"runtime/debug"
 
-	"laneway/internal/hostload"
 	"laneway/internal/repair"
 )
 
@@ -19,7 +18,7 @@ var givenLimit = uint64(debug.SetMemoryLimit(-1))
 
 // fitMemory keeps the heap within what the daemon may have, as Go cannot recover from a refused mapping. A limit can change at any time.
 func (p *parts) fitMemory() {
-	limit := hostload.MemoryLimit(readRuntime("/memory/classes/total:bytes"))
+	limit := p.edge.memory.Limit(readRuntime("/memory/classes/total:bytes"))
 	debug.SetMemoryLimit(int64(min(limit/4*3, givenLimit))) // the rest is for the kernel's share, and for growth during a collection
 	limit = min(limit, givenLimit)
 	table := int(min(max(limit/tableParts, leastTable), repair.MaxBytes)) / leastTable * leastTable

@@ -136,6 +136,7 @@ func (b *backend) describeHost(peers []api.Peer, pending []api.Pending, now mono
 	if err := c.id.CheckOwn(wall); err != nil {
 		h.Distrusted = err.Error()
 	}
+	b.parts.edge.gauge.Refresh()
 	h.Load = b.parts.load()
 	b.parts.edge.describe(&h, c.cfg)
 	return h

@@ -30,10 +30,7 @@ func readCores() (c cores) {
 			c.idle += (cpu.Idle + cpu.Iowait) / float64(allowed.Count())
 		}
 	}
-	if self, err := fs.Self(); err == nil {
-		groups, _ := self.Cgroups()
-		c.throttled = throttled(cgroupMount, groups)
-	}
+	c.throttled = throttled(cgroupMount, ownCgroups())
 	return c
 }
 

@@ -5,6 +5,7 @@ package hostload
 import (
 	"context"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,9 +19,9 @@ const (
 	period = time.Second
 	// idleCPU is the CPU time in a period below which the daemon carries too little to be worth measuring.
 	idleCPU = 5 * time.Millisecond
-	// On a thrashing machine a reading takes milliseconds. The next then waits until the daemon has used readingRatio times as much, or for maxPeriod.
-	readingRatio = 25
-	maxPeriod    = 5 * time.Second
+	// A reading takes a millisecond or more. Unless somebody asks, the next waits until the daemon has used readingRatio times as much, or for maxPeriod.
+	readingRatio = 100
+	maxPeriod    = 10 * time.Second
 	// The daemon is short of CPU when its threads together wait this many seconds a second for one,
 	// and at least starvedShare of the time that they run. Waking an idle core counts as
 	// waiting too, so its cores must also be idle for under spareShare of the time, or its quota spent.
@@ -33,12 +34,18 @@ const (
 type Gauge struct {
 	latest atomic.Pointer[api.Load]
 	links  atomic.Pointer[[]int]
+
+	mu sync.Mutex
+	// before is the last reading. It is nil unless Run has found the daemon busy.
+	before      *reading
+	socketDrops func() uint64
+	supers      func() (count, bytes uint64)
 }
 
 // SetLinks names the interfaces to measure, by index. It may be called from any goroutine, and must be before Run.
 func (g *Gauge) SetLinks(indexes []int) { g.links.Store(&indexes) }
 
-// Load may be called from any goroutine.
+// Load returns the last measurement, and makes no system call. It may be called from any goroutine.
 func (g *Gauge) Load() api.Load {
 	if l := g.latest.Load(); l != nil {
 		return *l
@@ -46,33 +53,53 @@ func (g *Gauge) Load() api.Load {
 	return api.Load{}
 }
 
+// Refresh makes any measurement that was put off for its cost.
+func (g *Gauge) Refresh() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.before != nil && time.Since(g.before.at) >= period {
+		g.measure()
+	}
+}
+
 // Run measures until ctx ends. socketDrops counts what the daemon has not read in time, and supers is as in api.SuperPackets.
 func (g *Gauge) Run(ctx context.Context, socketDrops func() uint64, supers func() (count, bytes uint64)) {
-	var before *reading
+	g.mu.Lock()
+	g.socketDrops, g.supers, g.before = socketDrops, supers, nil
+	g.mu.Unlock()
+	defer g.step(0) // so that Refresh reads no counters that have gone
 	used := cpuTime()
 	for tick := time.Tick(period); ; {
 		select {
 		case <-tick:
+			g.step(cpuTime() - used)
+			used = cpuTime() // measuring must not count as being busy
 		case <-ctx.Done():
 			return
 		}
-		previous := used
-		if used = cpuTime(); used-previous < idleCPU {
-			before = nil
-			g.latest.Store(nil)
-			continue
-		}
-		if before != nil && g.latest.Load() != nil && used-before.used < readingRatio*before.cost && time.Since(before.at) < maxPeriod {
-			continue
-		}
-		now := &reading{at: time.Now(), used: used, waited: waitTime(), socketDrops: socketDrops(), links: readLinks(*g.links.Load()), cores: readCores()}
-		now.supers, now.superBytes = supers()
-		if before != nil {
-			g.latest.Store(now.since(before))
-		}
-		before, used = now, cpuTime() // measuring must not count as being busy
-		before.cost = used - before.used
 	}
+}
+
+// step follows a period in which the daemon has used so much CPU.
+func (g *Gauge) step(used time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch b := g.before; {
+	case used < idleCPU:
+		g.before = nil
+		g.latest.Store(nil)
+	case b == nil || b.due(cpuTime(), time.Now()):
+		g.measure()
+	}
+}
+
+func (g *Gauge) measure() {
+	now := &reading{at: time.Now(), used: cpuTime(), waited: waitTime(), socketDrops: g.socketDrops(), links: readLinks(*g.links.Load()), cores: readCores()}
+	now.supers, now.superBytes = g.supers()
+	if g.before != nil {
+		g.latest.Store(now.since(g.before))
+	}
+	g.before, now.cost = now, cpuTime()-now.used
 }
 
 // reading is the running totals at one moment. What the kernel does not tell stays zero.
@@ -85,6 +112,12 @@ type reading struct {
 	cores              cores
 	// cost is the CPU time that it took.
 	cost time.Duration
+}
+
+// due reports whether the next is, once the daemon has used so much CPU in all.
+func (r *reading) due(used time.Duration, now time.Time) bool {
+	age := now.Sub(r.at)
+	return age >= period/2 && (used-r.used >= readingRatio*r.cost || age >= maxPeriod)
 }
 
 func (r *reading) since(before *reading) *api.Load {

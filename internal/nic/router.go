@@ -12,6 +12,7 @@ import (
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
+	"laneway/internal/rawcall"
 	"laneway/internal/uplink"
 )
 
@@ -128,11 +129,11 @@ func (r Router) get(q uplink.Query, flags uint32) (uplink.Route, error) {
 	s := r.socket
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// The kernel has queued its one reply by the time that the write returns.
-	if _, err := unix.Write(s.fd, r.appendRequest(s.buffer[:0], q, flags)); err != nil {
+	// The kernel has queued its one reply by the time that the write returns, and takes no lock that another program can hold for long.
+	if _, err := rawcall.Write(s.fd, r.appendRequest(s.buffer[:0], q, flags)); err != nil {
 		return uplink.Route{}, err
 	}
-	n, err := unix.Read(s.fd, s.buffer[:])
+	n, err := rawcall.Read(s.fd, s.buffer[:])
 	if err != nil {
 		return uplink.Route{}, err
 	}

@@ -4,6 +4,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/mono"
+	"laneway/internal/rawcall"
 )
 
 // unread finds how far behind the workers are with the sockets that data comes to. One goroutine at a time may use it.
@@ -33,7 +34,7 @@ func (u *unread) since(now mono.Time) mono.Time {
 		return u.earliest
 	}
 	// The sockets are looked at first, since a batch is counted as in hand before it is read.
-	_, err := unix.Poll(u.polls, 0)
+	err := rawcall.Poll(u.polls)
 	u.asked, u.earliest = now, now
 	for i, s := range u.sources {
 		if err == nil && u.polls[i].Revents&unix.POLLIN == 0 && s.uncommitted.Load() == 0 {

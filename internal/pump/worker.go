@@ -18,6 +18,8 @@ const (
 	roundTime = 60 * time.Microsecond
 	// saturated is how long a worker must find work without a break before it calls another.
 	saturated = 1500 * time.Microsecond
+	// unbrokenRounds is more than a train or two bring.
+	unbrokenRounds = 12
 	// A source with a backlog is shared while at most few workers are active.
 	few = 4
 	// drowsyTime outlasts the work that one train brings.
@@ -42,8 +44,11 @@ type worker struct {
 	napping bool
 	// drowsyUntil is a little after its last long sleep ended.
 	drowsyUntil mono.Time
-	wake        chan struct{}
-	events      [maxRound]unix.EpollEvent
+	// rounds counts those with no break since counted.
+	rounds  int
+	counted mono.Time
+	wake    chan struct{}
+	events  [maxRound]unix.EpollEvent
 }
 
 func (pl *pool) work() {
@@ -53,6 +58,7 @@ func (pl *pool) work() {
 	for !w.stopped.Load() {
 		ready, start := w.next(w.events[:width]), mono.Now()
 		if len(ready) == 0 {
+			w.rounds = 0
 			if w.park(w.wake) {
 				busySince = mono.Now()
 				continue
@@ -66,17 +72,27 @@ func (pl *pool) work() {
 				w.call()
 			}
 			busySince = start
-			// The runtime's monitor sleeps through raw system calls. An ordinary one has it watch timers and descriptors again.
-			_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
 		}
+		w.rouseMonitor(start)
 		paired := w.round(ready, start)
 		end := mono.Now()
 		took := end.Sub(start) - w.waited
 		w.cpuBudget.note(took-w.carried.allowedTime(), end)
 		if paired || w.waited > 0 {
-			busySince = end
+			busySince, w.rounds = end, 0
 		}
 		width = w.nextWidth(width, len(ready), took, end)
+	}
+}
+
+// rouseMonitor precedes a round. The runtime's monitor sleeps through raw system calls, so a worker that gets no break makes an
+// ordinary one, which has it watch timers and descriptors again. One that has only had to wait for a core leaves it asleep.
+func (w *worker) rouseMonitor(now mono.Time) {
+	if w.rounds++; w.rounds == 1 {
+		w.counted = now
+	} else if w.rounds > unbrokenRounds && now.Sub(w.counted) > saturated {
+		w.rounds = 0
+		_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
 	}
 }
 

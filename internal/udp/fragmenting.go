@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"laneway/internal/rawcall"
 )
 
 // fitsAnyPath is Linux's least path MTU, 552, less the headers of IPv4 and UDP.
@@ -55,7 +57,7 @@ func (o *sendSocket) adapt(how fragmenting) {
 	}
 	o.how = how
 	set := func(level, option int, values [anyWay]int) {
-		_ = unix.SetsockoptInt(o.fd, level, option, values[how]) // it fails only for a closed socket
+		_ = rawcall.SetOption(o.fd, level, option, values[how]) // it fails only for a closed socket
 	}
 	if o.ipv6 {
 		set(unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, [anyWay]int{byPathMTU: unix.IPV6_PMTUDISC_WANT, never: unix.IPV6_PMTUDISC_PROBE})

@@ -12,6 +12,7 @@ import (
 
 	"laneway/internal/affinity"
 	"laneway/internal/mono"
+	"laneway/internal/rawcall"
 )
 
 // Recent kernels choose a connected socket's transmit ring afresh whenever the socket is
@@ -94,8 +95,7 @@ func (o *sendSocket) renewAndSend(messages []mmsghdr, how fragmenting, must bool
 func (o *sendSocket) renewRoute(messages []mmsghdr, now mono.Time) (int, unix.Errno) {
 	// Setting this option drops the socket's route and ring, and the probe restores the route.
 	// Connecting again would do both, but would also change the socket's hash and IPv6 flow label.
-	var off int32
-	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(o.fd), unix.SOL_SOCKET, unix.SO_DONTROUTE, uintptr(unsafe.Pointer(&off)), unsafe.Sizeof(off), 0)
+	_ = rawcall.SetOption(o.fd, unix.SOL_SOCKET, unix.SO_DONTROUTE, 0)
 	_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, uintptr(o.fd), 0, 0, unix.MSG_CONFIRM|msgProbe, 0, 0)
 	o.routeless.Store(o.lostRoute())
 	sent, errno := sendmmsg(o.fd, messages[:1])

@@ -1,0 +1,28 @@
+package hostload
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALightHostIsMeasuredRarelyUnlessAsked(t *testing.T) {
+	readings := 0
+	g := &Gauge{socketDrops: func() uint64 { readings++; return 0 }, supers: func() (count, bytes uint64) { return 0, 0 }}
+	g.SetLinks(nil)
+	g.step(idleCPU)
+	g.before.at, g.before.cost = g.before.at.Add(-2*period), time.Minute
+	if g.step(idleCPU); readings != 1 {
+		t.Errorf("%d readings before the first was paid for", readings)
+	}
+	if g.Refresh(); readings != 2 || g.latest.Load() == nil {
+		t.Errorf("%d readings once it was asked", readings)
+	}
+	g.before.at, g.before.cost = g.before.at.Add(-maxPeriod), time.Minute
+	if g.step(idleCPU); readings != 3 {
+		t.Errorf("%d readings after the longest wait", readings)
+	}
+	g.step(0)
+	if g.Refresh(); readings != 3 || g.latest.Load() != nil {
+		t.Errorf("%d readings of an idle host", readings)
+	}
+}
