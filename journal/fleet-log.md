@@ -37,3 +37,14 @@ An older authority wrote no log, but its rows date the latest join, revocation a
 
 Writing those into the log once would write them again after each restore of an old backup, with other IDs. So `fleet log` works them out as it reads, and leaves out those that an entry accounts for. That also covers a time in which the authority had gone back to the last release.
 They go as their rows do: an ephemeral host's join with the host, and a change of groups with the next. 74acca17 dates no join, so its entries say that the time is that of the last certificate.
+
+## Measured
+
+`BenchmarkCrowd` had 9,500 hosts join at one instant, which is what its process had files for. The crowd, the authority and PostgreSQL shared four cores of a busy VM, with under 0.1% of steal. Old and new ran in turn.
+
+| Seconds until all have joined | With no log | With it |
+|---|---|---|
+| SQLite | 24.2, 12.6, 11.7 | 10.0, 7.2, 8.0 |
+| PostgreSQL | 13.9, 9.0, 12.6 | 12.6, 14.3, 10.0 |
+
+The log cannot make joins faster, so the noise is about 4 s, and any cost is below that. By count it is one statement for each group of joins, and about 170 bytes for each host.

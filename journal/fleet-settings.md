@@ -31,6 +31,7 @@ The first design gave a gateway the route to its own LAN, through itself. It now
 ## The trial
 
 Settings come into force apart from the policy. Its blocklist and firewall rules apply at once, as before, and a goroutine of the agent then brings the settings into line. So no mistake in them can hold up a revocation, and undoing them undoes nothing else.
+The authority does not hold the requests of a host on trial, so that it soon has the outcome. Such a host asks once a second, which is what a revocation may then wait.
 
 | Option | Against it |
 |---|---|
@@ -47,6 +48,9 @@ The state file has the settings in force, the last proven ones, and the digest o
 A host that has just joined starts that way too, so that it needs no restart.
 
 A first version applied the settings within a millisecond of the policy. A host could then be cut off before it had confirmed the policy, and `fleet policy` could not tell it from one that was dead, so it waited 40 s for both. The host now waits 1 to 2 s first.
+
+That wait brought a worse bug, which the simulation showed in most runs under load. With `lanes.links.never: "*"` for all, the lighthouses could cut themselves off before a host had looked for them. It then found only the authority, lost nothing in its trial, and kept the settings.
+Each host now looks before it waits, and one that gets the policy late looks for 20 s, which outlasts any peer's trial.
 
 `lanes.ports` can stop a daemon from starting. It then starts with no settings, and the trial brings back those that need no restart.
 

@@ -42,19 +42,37 @@ func (c contacts) String() string {
 func (a *Agent) awaitContacts(ctx context.Context, wanted contacts, limit time.Duration) (made contacts) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	persist := func(answers func(context.Context) bool) bool {
-		for ; ctx.Err() == nil; sleep(ctx, contactGap) {
-			if answers(ctx) {
-				return true
-			}
-		}
-		return false
-	}
 	var both sync.WaitGroup
-	both.Go(func() { made.authority = wanted.authority && persist(a.authorityAnswers) })
-	both.Go(func() { made.peer = wanted.peer && persist(a.peerAnswers) })
+	both.Go(func() { made.authority = wanted.authority && persist(ctx, a.authorityAnswers) })
+	both.Go(func() { made.peer = wanted.peer && persist(ctx, a.peerAnswers) })
 	both.Wait()
 	return made
+}
+
+// surveyContacts returns those that the host has. It does not wait for an authority that its standing request has lost too.
+func (a *Agent) surveyContacts(ctx context.Context) (made contacts) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	defer cancel()
+	var both sync.WaitGroup
+	both.Go(func() {
+		persist(ctx, func(ctx context.Context) bool {
+			made.authority = a.authorityAnswers(ctx)
+			return made.authority || isUnreachable(a.Status().Authority)
+		})
+	})
+	both.Go(func() { made.peer = len(a.witnesses()) > 0 && persist(ctx, a.peerAnswers) })
+	both.Wait()
+	return made
+}
+
+// persist reports whether an attempt has succeeded before ctx ended.
+func persist(ctx context.Context, attempt func(context.Context) bool) bool {
+	for ; ctx.Err() == nil; sleep(ctx, contactGap) {
+		if attempt(ctx) {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *Agent) authorityAnswers(ctx context.Context) bool {

@@ -12,11 +12,14 @@ import (
 
 const (
 	// noticeTime lets a host confirm a policy, and say that it tries the settings, before they may cut it off.
+	// It also lets the other hosts find that they reach this one.
 	noticeTime = storeWait
 	// effectTime is for the watchers of links and routes to act on new settings.
 	effectTime = time.Second
 	// trialTime is how long new settings may keep a host from a contact that it had.
 	trialTime = 10 * time.Second
+	// surveyTime is how long a host looks for a contact before it makes a trial without. A peer may be in a trial of its own.
+	surveyTime = 2 * trialTime
 	// recoveryTime is how long a contact has to return once they are undone. If it does not, they were not the cause.
 	recoveryTime = time.Minute
 )
@@ -53,8 +56,9 @@ func (a *Agent) resumeTrial(ctx context.Context, t *tuning) {
 
 // try puts new settings in force, and undoes them if they cost the host a contact.
 func (a *Agent) try(ctx context.Context, t *tuning, wanted config.Shared) {
-	sleep(ctx, noticeTime+rand.N(noticeTime)) // which also spreads a fleet's new connections
-	had := a.awaitContacts(ctx, contacts{authority: true, peer: len(a.witnesses()) > 0}, trialTime/2)
+	sleep(ctx, rand.N(noticeTime)) // which spreads a fleet's new connections
+	had := a.surveyContacts(ctx)
+	sleep(ctx, noticeTime)
 	if state, _, _ := a.Daemon.InForce(); !maps.Equal(wanted, state.wantedSettings()) || had == (contacts{}) { // with none, it could not tell
 		return
 	}

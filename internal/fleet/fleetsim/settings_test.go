@@ -115,13 +115,20 @@ func TestSettingsAreTried(t *testing.T) {
 			w.awaitTrial(a, "tun.unsafe_routes")
 			victim := w.servers[0]
 			victim.revoked = true
-			if err := w.revoke(victim.daemon.cert()); err != nil || !a.daemon.has("tun.unsafe_routes") || !a.daemon.refuses(victim.daemon.cert()) {
+			err := w.revoke(victim.daemon.cert())
+			time.Sleep(1500 * time.Millisecond) // a host on trial asks once a second
+			if err != nil || !a.daemon.has("tun.unsafe_routes") || !a.daemon.refuses(victim.daemon.cert()) {
 				w.fail("the revocation has not come during the trial: %v", err)
 			}
 			time.Sleep(12 * time.Second)
 			if s := a.daemon.Settings(); s.State != protocol.SettingsUndone || s.Why != "it could not reach the authority" {
 				w.fail("the host says %+v", s)
 			}
+		},
+		"a host that gets them while its peers have cut themselves off waits for those": func(w *world, _, _, _ *host) {
+			w.servers[0].stall(3 * time.Second)
+			w.setSettings(noLinks)
+			w.mustReport(30*time.Second, protocol.SettingsUndone)
 		},
 		"a restart does not end a trial": func(w *world, a, _, _ *host) {
 			w.setSettings(noRoute)
