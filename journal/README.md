@@ -43,6 +43,7 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 | [Repair](repair.md) | A transfer crosses as a stream, and the tunnel repairs its losses |
 | [The window](window-controller.md) | What paces a lane |
 | [Bulk in UDP](udp-bulk.md) | Which UDP flows get windows and repair, and when real-time ones do |
+| [BBR and repair](bbr-and-repair.md) | Why BBR makes its own repairs on long and lossy paths |
 | [Changing rates](changing-rates.md) | Why lanes stay apart on paths that keep slowing and speeding up |
 | [One judge of queues](one-judge-of-queues.md), [loss by trial](loss-by-trial.md) | How a path's own jitter and loss are told from congestion |
 | [Early acknowledgement](early-ack.md) | The daemon answers for a transfer, as a switch, and keeps each byte until its reader has it |

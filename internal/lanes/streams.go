@@ -9,6 +9,7 @@ func (k *driver) directStreams(now mono.Time) {
 			k.demand.crowdedUntil = now.Add(slowInterval) // as each change costs a leg what it has measured
 		}
 		k.tunnel.SetStreams(k.host.Streams && peer.Streams)
+		k.tunnel.Placer().SetKeepsStreams(k.host.Stripe)
 		k.tunnel.SetCrowded(now < k.demand.crowdedUntil, now)
 	}
 }

@@ -49,11 +49,12 @@ type Flow struct {
 	share             uint32 // its number among the light flows that have been dealt out
 	sent              uint8  // packets, up to exchangePackets
 	stream, opens     bool
-	precious          bool    // see SetPrecious
-	early, wasHeavy   bool    // see Placer.Repairable
-	bulk              bool    // see CountBulk
-	unrepaired, mixed bool    // see CountUnrepaired
-	relayedAcks       bool    // see SetRelayedAcks
+	precious          bool // see SetPrecious
+	early, wasHeavy   bool // see Placer.Repairable
+	bulk              bool // see CountBulk
+	unrepaired, mixed bool // see CountUnrepaired
+	relayedAcks       bool // see SetRelayedAcks
+	bearing           bearing
 	heavy             *member // nil while light
 }
 

@@ -71,11 +71,12 @@ type Load struct {
 
 // Placer places one tunnel's flows. Its zero value has only the base.
 type Placer struct {
-	version  atomic.Uint32         // rises when lanes come or go
-	light    atomic.Pointer[[]int] // if light flows are shared out: for each lane, the lane that takes its share
-	births   atomic.Uint32
-	heldBack atomic.Bool
-	crowded  atomic.Bool
+	version      atomic.Uint32         // rises when lanes come or go
+	light        atomic.Pointer[[]int] // if light flows are shared out: for each lane, the lane that takes its share
+	births       atomic.Uint32
+	heldBack     atomic.Bool
+	crowded      atomic.Bool
+	keepsStreams atomic.Bool
 	// Until crowdExpected, a new connection may be one of many that begin together.
 	crowdExpected mono.Instant
 	skew          skew

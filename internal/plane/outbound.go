@@ -426,7 +426,7 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 		f.beginStream(it)
 	}
 	if f.stream != nil {
-		f.reviewFloor(key, now)
+		f.reviewBBR(key, now)
 		f.spreadStream(now)
 	}
 	return &o.items[it.index]

@@ -57,7 +57,7 @@ func (s *sender) continues(from *sender) bool {
 
 // startsStream reports whether f, which has none, should begin one with the item.
 func (f *flow) startsStream(it *item, leg *sender, now mono.Time) bool {
-	tcp := it.Info.Proto == packet.TCP && len(it.Data) >= place.FullSegment && it.SegmentLen() >= minSlice
+	tcp := it.Info.Proto == packet.TCP && len(it.Data) >= place.FullSegment && it.SegmentLen() >= minSlice && !leg.lane.tunnel.placer.GoesWithout(&f.place)
 	udp := it.Info.Proto == packet.UDP && (f.carried.Reliable() || now < leg.lane.overrun.Get()) && it.SegmentLen() >= fullDatagram
 	return (tcp || udp) && f.repairable(leg, now) && leg.takesStreams() && leg.lane.tunnel.peer.streams.pressure() < beginBelow
 }
@@ -105,7 +105,7 @@ func (f *flow) streamOver(now mono.Time) bool {
 // moveStream takes f to a leg, unless its stream has to end, or can because the transfer is over. spreadStream must follow.
 func (o *Outbound) moveStream(f *flow, leg *sender, now mono.Time) bool {
 	streams := &f.tunnel.peer.streams
-	over := !leg.continues(f.leg) || !leg.takesStreams()
+	over := !leg.continues(f.leg) || !leg.takesStreams() || leg.lane.tunnel.placer.GoesWithout(&f.place)
 	light, short := !f.repairable(leg, now), streams.pressure() > endAbove
 	o.lockStreams(streams)
 	defer o.lockStreams(nil)

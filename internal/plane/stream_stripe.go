@@ -3,6 +3,7 @@ package plane
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/packet"
@@ -36,14 +37,26 @@ func (f *flow) spreadStream(now mono.Time) {
 	f.told = f.stream.Told()
 }
 
-// reviewFloor keeps a BBR transfer, whose flow has a stream, from seeing a round trip that is too short for its longest lane.
-func (f *flow) reviewFloor(key *packet.Flow, now mono.Time) {
+// reviewBBR keeps a BBR transfer, whose flow has a stream, from seeing a round trip that is too short for its longest lane, or for its repairs.
+func (f *flow) reviewBBR(key *packet.Flow, now mono.Time) {
 	t := f.tunnel
-	skew, ask := t.placer.Skew(), t.plane.cfg.BBRMinRTT
-	if now < f.floor.Due || skew.Floor+f.floor.Lag == 0 || ask == nil {
+	ask := func() time.Duration {
+		return t.plane.cfg.BBRMinRTT(netip.AddrPortFrom(key.SrcAddr(), key.SrcPort), netip.AddrPortFrom(key.DstAddr(), key.DstPort))
+	}
+	if t.plane.cfg.BBRMinRTT == nil || key.Proto != packet.TCP {
 		return
 	}
-	minRTT := ask(netip.AddrPortFrom(key.SrcAddr(), key.SrcPort), netip.AddrPortFrom(key.DstAddr(), key.DstPort))
+	t.peer.streams.mu.Lock()
+	heldUp := len(f.stripe) == 1 && f.stripe[0].Window.RepairsHoldUp()
+	t.peer.streams.mu.Unlock()
+	if heldUp {
+		f.place.HeldUp(func() bool { return ask() != 0 })
+	}
+	skew := t.placer.Skew()
+	if now < f.floor.Due || skew.Floor+f.floor.Lag == 0 {
+		return
+	}
+	minRTT := ask()
 	if f.floor.Due == 0 {
 		t.placer.NoteBBR(minRTT != 0)
 	}

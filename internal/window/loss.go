@@ -1,6 +1,9 @@
 package window
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// maxBackground is the most loss that is put down to the path itself without a trial, beside runs of up to longestRuns datagrams in all.
@@ -12,6 +15,13 @@ const (
 	// The background rate is taken over this many runs or datagrams, whichever come first.
 	runMemory, datagramMemory = 64, 100_000
 )
+
+// RepairsHoldUp reports whether the path is long, and loses so often with no queue that its flows mostly wait for a repair.
+func (c *Controller) RepairsHoldUp() bool {
+	const long, often = 40 * time.Millisecond, 0.01
+	lost := c.background.plus(c.round.calm)
+	return c.delays.bare > long && (c.OwnLoss() > 0 || lost.runs >= 2 && lost.frequency() > often)
+}
 
 // tally counts datagrams whose fate is known, those of them that were lost, and the runs that they were lost in.
 // All that one acknowledgement shows to be lost is one run.

@@ -1,6 +1,10 @@
 package bench
 
-import "testing"
+import (
+	"testing"
+
+	"laneway/internal/sim/tcp"
+)
 
 func TestTransfersFillALinkThatLosesMuch(t *testing.T) {
 	t.Parallel()
@@ -29,5 +33,18 @@ func TestNoPathIsLeftEmptyForASlowSecond(t *testing.T) {
 	}
 	if sum/4 < 100 {
 		t.Errorf("%.0f%% of what transfers get that stay on a path each", sum/4)
+	}
+}
+
+func TestBBRIsNotHeldUpByRepairs(t *testing.T) {
+	t.Parallel()
+	paths := edited(equal(1, 80, 80*ms, 50*ms), func(_ int, p *Path) { p.Loss, p.Jitter = 0.08, 20*ms })
+	s := &Scenario{Paths: paths, Transfers: 2, Algorithm: tcp.BBR, From: 4 * second, End: 9 * second}
+	var through, bare float64
+	for seed := range uint64(6) {
+		through, bare = through+s.Run(Laneway, 1+seed, nil).Goodput, bare+s.Run(Bare, 1+seed, nil).Goodput
+	}
+	if through < 0.85*bare {
+		t.Errorf("%.0f%% of what no tunnel gets", 100*through/bare)
 	}
 }
