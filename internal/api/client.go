@@ -62,8 +62,9 @@ func (c *Client) Query(ctx context.Context, q Query) (*Status, error) {
 		"no_peers": {strconv.FormatBool(q.NoPeers)},
 		"collect":  {strconv.FormatBool(q.Collect)},
 		"sample":   {q.Sample.String()},
+		"lines":    {"true"},
 	}
-	return call[*Status](ctx, c, http.MethodGet, "status", args, q.Sample)
+	return exchange(ctx, c, http.MethodGet, "status", args, q.Sample, readLines)
 }
 
 // Ping probes every session with a peer once. Given an address, it first makes a tunnel if there is none.
@@ -91,22 +92,18 @@ func (c *Client) Profile(ctx context.Context, kind string, duration time.Duratio
 	if kind != "cpu" {
 		duration = 0
 	}
-	return c.do(ctx, http.MethodPost, "profile", url.Values{"kind": {kind}, "duration": {duration.String()}}, duration)
+	return exchange(ctx, c, http.MethodPost, "profile", url.Values{"kind": {kind}, "duration": {duration.String()}}, duration, io.ReadAll)
 }
 
 func call[Reply any](ctx context.Context, c *Client, method, name string, args url.Values, extra time.Duration) (Reply, error) {
-	var reply Reply
-	body, err := c.do(ctx, method, name, args, extra)
-	if err != nil {
+	return exchange(ctx, c, method, name, args, extra, func(body io.Reader) (reply Reply, err error) {
+		err = json.NewDecoder(body).Decode(&reply)
 		return reply, err
-	}
-	if err := json.Unmarshal(body, &reply); err != nil {
-		return reply, fmt.Errorf("reading the answer from %s: %w", c.socket, err)
-	}
-	return reply, nil
+	})
 }
 
-func (c *Client) do(ctx context.Context, method, name string, args url.Values, extra time.Duration) ([]byte, error) {
+// exchange makes a request, and has read take the answer unless that is a refusal.
+func exchange[Reply any](ctx context.Context, c *Client, method, name string, args url.Values, extra time.Duration, read func(io.Reader) (Reply, error)) (none Reply, _ error) {
 	limit := c.Timeout + extra
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -122,25 +119,28 @@ func (c *Client) do(ctx context.Context, method, name string, args url.Values, e
 	}})
 	req, err := http.NewRequestWithContext(ctx, method, "http://laneway/v1/"+name+"?"+args.Encode(), nil)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {
-		return nil, c.explain(err, limit)
+		return none, c.explain(err, limit)
 	}
 	defer resp.Body.Close()
-	body, err := io.ReadAll(resp.Body)
-	if err != nil {
-		return nil, c.explain(err, limit)
+	if resp.StatusCode != http.StatusOK {
+		var refusal Error
+		if json.NewDecoder(resp.Body).Decode(&refusal) != nil || refusal.Message == "" {
+			refusal.Message = fmt.Sprintf("%s answered %q to %s", c.socket, resp.Status, name)
+		}
+		return none, &refusal
 	}
-	if resp.StatusCode == http.StatusOK {
-		return body, nil
+	unread.Stop() // a hub's status can take longer than that to read
+	reply, err := read(resp.Body)
+	if errors.Is(err, ErrFrozen) {
+		return none, err
+	} else if err != nil {
+		return none, fmt.Errorf("reading the answer from %s: %w", c.socket, err)
 	}
-	var refusal Error
-	if json.Unmarshal(body, &refusal) != nil || refusal.Message == "" {
-		refusal.Message = fmt.Sprintf("%s answered %q to %s", c.socket, resp.Status, name)
-	}
-	return nil, &refusal
+	return reply, nil
 }
 
 func (c *Client) frozen(after time.Duration) error {

@@ -31,7 +31,7 @@ func ProfileKinds() []string { return []string{"cpu", "heap", "allocs", "gorouti
 // Handler serves the API from a Backend.
 func Handler(b Backend) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /v1/status", answer(func(r *http.Request) (*Status, error) {
+	status := func(r *http.Request) (*Status, error) {
 		sample, err := time.ParseDuration(cmp.Or(r.FormValue("sample"), "0"))
 		if err != nil || sample < 0 || sample > MaxSample {
 			return nil, fmt.Errorf("a sample takes a duration up to %v, not %q", MaxSample, r.FormValue("sample"))
@@ -42,7 +42,14 @@ func Handler(b Backend) http.Handler {
 			NoPeers: r.FormValue("no_peers") == "true",
 			Collect: r.FormValue("collect") == "true",
 		})
-	}))
+	}
+	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("lines") == "true" {
+			answerInLines(w, r, status)
+		} else {
+			answer(status)(w, r)
+		}
+	})
 	mux.Handle("POST /v1/ping", answer(func(r *http.Request) (*Ping, error) {
 		return b.Ping(r.Context(), r.FormValue("peer"))
 	}))
@@ -76,9 +83,7 @@ func answer[Reply any](f func(*http.Request) (Reply, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		reply, err := f(r)
 		if err != nil {
-			if !resumed(w, r, err) {
-				refuse(w, err)
-			}
+			fail(w, r, err)
 			return
 		}
 		data, err := json.Marshal(reply)
@@ -88,6 +93,24 @@ func answer[Reply any](f func(*http.Request) (Reply, error)) http.HandlerFunc {
 		}
 		w.Header().Set("Content-Type", "application/json")
 		_, _ = w.Write(data)
+	}
+}
+
+func answerInLines(w http.ResponseWriter, r *http.Request, status func(*http.Request) (*Status, error)) {
+	s, err := status(r)
+	if err != nil {
+		fail(w, r, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/jsonl")
+	if writeLines(w, s) != nil {
+		panic(http.ErrAbortHandler) // which breaks the connection, so that part of the peers cannot pass for all
+	}
+}
+
+func fail(w http.ResponseWriter, r *http.Request, err error) {
+	if !resumed(w, r, err) {
+		refuse(w, err)
 	}
 }
 
