@@ -32,6 +32,8 @@ through --events, by default all that the hub's binary can do:
 
   pinged   watch the hub's CPU and memory
   idle     the same once the pings have stopped
+  status   run laneway status on the hub
+  peer     the same for one peer
   top      run laneway top on the hub
   scrape   fetch its metrics
   route    give it a route that concerns no peer

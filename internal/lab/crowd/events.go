@@ -27,6 +27,8 @@ const (
 	Arrive    Event = "arrive"
 	Pinged    Event = "pinged"
 	Idle      Event = "idle"
+	Status    Event = "status"
+	OnePeer   Event = "peer"
 	Top       Event = "top"
 	Scrape    Event = "scrape"
 	Route     Event = "route"
@@ -41,11 +43,13 @@ const (
 
 // Events lists what may follow Arrive.
 func Events() []Event {
-	return []Event{Pinged, Idle, Top, Scrape, Route, Reload, PathDeath, Upgrade, Crash, Join, Churn, Leave}
+	return []Event{Pinged, Idle, Status, OnePeer, Top, Scrape, Route, Reload, PathDeath, Upgrade, Crash, Join, Churn, Leave}
 }
 
 // NeedsLaneway reports whether the event uses the hub's API.
-func (e Event) NeedsLaneway() bool { return slices.Contains([]Event{Top, Reload, Upgrade, Leave}, e) }
+func (e Event) NeedsLaneway() bool {
+	return slices.Contains([]Event{Status, OnePeer, Top, Reload, Upgrade, Leave}, e)
+}
 
 const (
 	// quietAfter outlasts the liveness test that follows a tunnel's last packet.
@@ -57,7 +61,8 @@ const (
 func (r *run) happen(ctx context.Context, e Event) error {
 	return map[Event]func(context.Context) error{
 		Arrive: r.arrive, Pinged: r.steady, Idle: r.idle, PathDeath: r.pathDeath, Crash: r.crash, Join: r.join, Churn: r.churn, Leave: r.leave,
-		Top: r.command(r.top), Scrape: r.command(r.scrape), Route: r.command(r.addRoute), Reload: r.command(r.reload), Upgrade: r.command(r.upgrade),
+		Status: r.command(r.cli("status")), OnePeer: r.command(r.onePeer), Top: r.command(r.cli("top", "-c", "3")),
+		Scrape: r.command(r.scrape), Route: r.command(r.addRoute), Reload: r.command(r.reload), Upgrade: r.command(r.upgrade),
 	}[e](ctx)
 }
 
@@ -101,9 +106,16 @@ func (r *run) command(do func(context.Context) error) func(context.Context) erro
 	}
 }
 
-func (r *run) top(ctx context.Context) error {
-	_, err := r.hub.Host.Run(ctx, r.Binary, "top", "-c", "3", "--socket", r.hub.Socket(), "--timeout", hubTimeout.String())
-	return err
+// cli returns what runs one of the hub's own commands.
+func (r *run) cli(args ...string) func(context.Context) error {
+	return func(ctx context.Context) error {
+		_, err := r.hub.Host.Run(ctx, r.Binary, append(args, "--socket", r.hub.Socket(), "--timeout", hubTimeout.String())...)
+		return err
+	}
+}
+
+func (r *run) onePeer(ctx context.Context) error {
+	return r.cli("status", r.peers[0].app.addr.String())(ctx)
 }
 
 func (r *run) scrape(ctx context.Context) error {

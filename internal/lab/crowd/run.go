@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/config"
@@ -146,31 +147,40 @@ func (r *run) recruit(ctx context.Context, count int) ([]*peer, error) {
 	if len(peers) > len(r.free) {
 		return nil, errors.New("the overlay has no addresses left")
 	}
+	making, ctx := errgroup.WithContext(ctx)
+	making.SetLimit(len(r.shards))
 	for i := range peers {
-		p, err := r.newPeer(r.free[i])
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return nil, fmt.Errorf("make a peer: %w", err)
-		}
+		random := rand.New(rand.NewPCG(r.random.Uint64(), 0))
+		making.Go(func() (err error) {
+			if err = ctx.Err(); err == nil {
+				peers[i], err = r.newPeer(r.free[i], random)
+			}
+			return err
+		})
+	}
+	if err := making.Wait(); err != nil {
+		return nil, fmt.Errorf("make a peer: %w", err)
+	}
+	for i, p := range peers {
 		if r.Role != Relay {
 			p.app.flows = append(p.app.flows, flow{target: r.target})
 		}
 		if r.Role.findsPairs() && i%2 == 1 {
 			p.app.flows = append(p.app.flows, flow{target: peers[i-1].app.addr})
 		}
-		peers[i] = p
 	}
 	r.free = r.free[len(peers):]
 	return peers, nil
 }
 
-func (r *run) newPeer(number int) (*peer, error) {
+func (r *run) newPeer(number int, random *rand.Rand) (*peer, error) {
 	in := func(network netip.Prefix) netip.Addr {
 		b := network.Addr().As4()
 		return netip.AddrFrom4([4]byte{b[0], b[1], byte(number >> 8), byte(number)})
 	}
 	p := &peer{
-		number: number, shard: r.shards[r.random.IntN(len(r.shards))], public: in(underlay), walled: r.Role == Relay,
-		app: application{addr: in(lab.OverlayNet), phase: time.Duration(r.random.Int64N(int64(pingGap)))},
+		number: number, shard: r.shards[random.IntN(len(r.shards))], public: in(underlay), walled: r.Role == Relay,
+		app: application{addr: in(lab.OverlayNet), phase: time.Duration(random.Int64N(int64(pingGap)))},
 	}
 	issued, err := r.lab.CA.Issue(lab.CertOptions{
 		Name: fmt.Sprint("peer", number), Groups: []string{"render"}, Networks: []netip.Prefix{netip.PrefixFrom(p.app.addr, lab.OverlayNet.Bits())},
@@ -182,7 +192,7 @@ func (r *run) newPeer(number int) (*peer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p, p.assemble(r.peerConfig(), id, r.NebulaPeers, rand.New(rand.NewPCG(r.random.Uint64(), 0)))
+	return p, p.assemble(r.peerConfig(), id, r.NebulaPeers, random)
 }
 
 // each calls f for the peers in turn, with each one's shard held.
