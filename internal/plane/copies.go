@@ -15,7 +15,7 @@ import (
 // safeBody fits the least MTU of IPv6.
 const safeBody = 1200
 
-// Copies is the UDP packets that a lane's leg, with its classes, has not had confirmed.
+// Copies is the UDP and ICMP packets that a lane's leg, with its classes, has not had confirmed.
 type Copies []unconfirmed
 
 type unconfirmed struct {
@@ -51,9 +51,10 @@ func (all Copies) Send(path Path, now mono.Time) {
 	}
 }
 
-// mayBeCopied reports whether it is UDP on a lane.
+// mayBeCopied reports whether it is UDP or ICMP on a lane.
 func (it *item) mayBeCopied() bool {
-	return it.Info.Proto == packet.UDP && it.framing != asNebula && it.framing != asFragments
+	unrepaired := it.Info.Proto == packet.UDP || it.Info.Proto == packet.ICMP || it.Info.Proto == packet.ICMPv6
+	return unrepaired && it.framing != asNebula && it.framing != asFragments
 }
 
 // crossesWhole reports whether each of its datagrams has a packet that stands alone.

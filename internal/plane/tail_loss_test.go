@@ -9,6 +9,8 @@ import (
 
 	"pgregory.net/rapid"
 
+	"laneway/internal/config"
+	"laneway/internal/offload"
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet/packettest"
 	"laneway/internal/plane"
@@ -97,6 +99,21 @@ func (p *pair) repeats() (copies []datagram) {
 		more = p.ab.Lanes().Base().RepeatTail(p.b.via(1), timeout, p.w.now)
 	}
 	return copies
+}
+
+func TestAPingThatADeadPathTookComesOnceByAnother(t *testing.T) {
+	w, p := newPair(t, true, func(rules *config.Firewall, _ *plane.Config) { rules.Inbound = []config.Rule{{}} })
+	ping := packettest.Ping(p.a.v4, p.b.v4, 1, 1, make([]byte, 56))
+	p.a.read(append(make([]byte, offload.HeaderLen), ping...))
+	lost := w.take(0)
+	p.ab.Lanes().Base().Copies(1).Send(p.b.via(1), w.now)
+	w.arrive(w.take(1)...)
+	if got := p.b.packets(); len(got) != 1 || !slices.Equal(got[0], ping) {
+		t.Fatalf("%x came by the other path, want %x", got, ping)
+	}
+	if w.arrive(lost...); len(lost) == 0 || len(p.b.packets()) > 0 {
+		t.Error("it came twice")
+	}
 }
 
 func TestATailThatMayBeLostIsRepeatedWithBackOff(t *testing.T) {

@@ -1,4 +1,4 @@
-// Package recent keeps the UDP packets that a host has just sent on its lanes. If a path then falls silent, those that it
+// Package recent keeps the UDP and ICMP packets that a host has just sent on its lanes. If a path then falls silent, those that it
 // has not confirmed go again by another. So a flow that nothing else repairs loses none, whether the path has died or only stalled.
 // See journal/copies-at-a-failover.md.
 package recent
