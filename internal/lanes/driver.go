@@ -24,7 +24,9 @@ type driver struct {
 	lagSampled mono.Time
 	// moved is how many datagrams the last tick found to have gone either way.
 	moved uint64
-	pings []ping
+	// lossDue is when countTails has something to count. No tick is needed for that.
+	lossDue mono.Time
+	pings   []ping
 
 	opener      opener
 	summary     summary
@@ -107,6 +109,8 @@ func (k *driver) step(now mono.Time) mono.Time {
 	moving := k.nextTick != mono.Never
 	if now >= k.nextTick {
 		k.tick(now)
+	} else if now >= k.lossDue {
+		k.countTails(now)
 	}
 	k.pairs.reviewPairs(moving, now)
 	k.keepRecord(now)
@@ -121,7 +125,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 	}
 	next = min(next, k.summary.summarise(now))
 	k.publish(now)
-	next, k.idleDue = min(next, k.nextTick, k.echoes.deadline()), 0
+	next, k.idleDue = min(next, k.nextTick, k.lossDue, k.echoes.deadline()), 0
 	if moving && k.nextTick == mono.Never && len(k.lanes) == 1 && !k.relayed() && k.manager.Phase() == path.Idle && k.pairs.onCheapestPair() {
 		k.idleDue = next
 	}
@@ -153,8 +157,9 @@ func (k *driver) tick(now mono.Time) {
 		if l.path != nil {
 			k.failover.check(l, now)
 		}
-		awaiting = l.steered() && l.countTail(now) || awaiting
+		awaiting = awaiting || l.outstanding() > 0 || l.lastLeg != nil
 	}
+	k.countTails(now)
 	k.frameProber.follow(now)
 	k.manager.Carried(clean, 0)
 	k.manager.CarriedClean(clean * float64(path.ReportInterval+k.delay.agreed()) / float64(slowInterval))
@@ -176,6 +181,15 @@ func (k *driver) tick(now mono.Time) {
 		// It takes a tick to find that a lone datagram has been answered.
 		if last := k.base().Deadline().Add(-path.Granularity); k.lanes[0].outstanding() == 1 && last > now {
 			k.nextTick = min(k.nextTick, last)
+		}
+	}
+}
+
+func (k *driver) countTails(now mono.Time) {
+	k.lossDue = mono.Never
+	for _, l := range k.lanes {
+		if l.steered() {
+			k.lossDue = min(k.lossDue, l.countTail(now))
 		}
 	}
 }

@@ -70,7 +70,8 @@ type lane struct {
 	traffic        plane.Traffic // at sampled
 	txRate, rxRate float64       // bit/s
 
-	// reported is what the peer was last told of its own direction, at reportedAt.
+	// reported is what the peer was last told of its own direction, whose latest data had come at reportedAt.
+	// The report may have left much later. Were that the time, a late host's pings would each need one.
 	reported   wire.Progress
 	reportedAt mono.Time
 }
@@ -231,20 +232,23 @@ func (l *lane) unconfirmed(awaited uint64) uint64 {
 	return uint64(max(0, int64(l.unaccounted())-int64(awaited)))
 }
 
-// countTail counts as lost what no later datagram will show to be missing, once it has had time to arrive. It reports whether it is waiting for that.
-func (l *lane) countTail(now mono.Time) bool {
+// countTail counts as lost what no later datagram will show to be missing, once it has had time to arrive. It returns when that will be.
+func (l *lane) countTail(now mono.Time) mono.Time {
 	unreported := l.unaccounted()
 	if l.cutOff {
 		l.lostTail = uint32(max(0, unreported))
-		return l.outstanding() > 0
+		return mono.Never
 	}
 	if unreported != l.unreported || l.outstanding() > 0 {
 		l.unreported, l.unchanged = unreported, now
 	}
-	if unreported > 0 && now.Sub(l.unchanged) > path.MaxPTO {
+	if unreported > 0 && now.Sub(l.unchanged) >= path.MaxPTO {
 		l.lost, l.lostTail, l.unreported = l.lost+uint64(unreported), l.lostTail+uint32(unreported), 0
 	}
-	return l.unreported > 0 || l.outstanding() > 0
+	if l.unreported <= 0 {
+		return mono.Never
+	}
+	return l.unchanged.Add(path.MaxPTO)
 }
 
 // progress takes a report, and returns how many more datagrams it shows to have arrived than was known or presumed.

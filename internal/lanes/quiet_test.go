@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"laneway/internal/lanes"
+	"laneway/internal/mesh"
+	"laneway/internal/mono"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -100,6 +102,28 @@ func TestQueueIsNotShownOnceItsTransfersHaveEnded(t *testing.T) {
 		s.w.Run(6 * second)
 		if base := s.status().Base; base.Full || base.Queue > 0 {
 			s.Errorf("an empty path is shown as full, with a queue of %v", base.Queue)
+		}
+	})
+}
+
+// Thousands of a hub's tunnels fail over together, and each wake-up costs it tens of microseconds.
+func TestLightTunnelSleepsSoonAfterAFailover(t *testing.T) {
+	eachSeed(t, 8, sound, func(s scene) {
+		s.start()
+		calls := s.w.AddCalls(s.a, s.b, second, sim.Route{})
+		s.w.Run(3*second - 100*ms)
+		s.w.Net.Tap = func(d sim.Datagram) bool { return d.From != s.a.Listen() }
+		s.w.Run(400 * ms)
+		deadlines := map[mono.Time]bool{}
+		for range 600 {
+			s.a.Do(func(m *mesh.Mesh, _ mono.Time) { deadlines[m.Deadline()] = true })
+			s.w.Run(ms)
+		}
+		if len(deadlines) > 8 || calls.Requests.Lost() > 0 {
+			s.Errorf("%d wake-ups followed, and %d requests were lost", len(deadlines), calls.Requests.Lost())
+		}
+		if s.w.Run(3 * second); s.status().TxLost == 0 {
+			s.Error("the datagram that the dead path took was not counted")
 		}
 	})
 }

@@ -29,7 +29,7 @@ func (r *reporter) report(now mono.Time) {
 	for _, l := range r.lanes {
 		if p, ok := l.Received(); ok && (l.isNews(p) || asked) {
 			p.Longest = l.TakeLongest()
-			report.Progress, l.reported, l.reportedAt = append(report.Progress, p), p, now
+			report.Progress, l.reported, l.reportedAt = append(report.Progress, p), p, r.tunnel.Activity().DataHeard
 		}
 	}
 	for len(report.Progress)+len(answers) > 0 || r.busy && r.delay.isNews(&r.greeting.peer, now) {

@@ -112,3 +112,16 @@ func TestRelayedHostIsSoonFoundThoughItsFirstUpdatesAreLost(t *testing.T) {
 		s.resume(second, []*sim.Flow{s.AddFlow(a, b, 100*ms, 100)})
 	})
 }
+
+// Such a hub asks for reports to be delayed. One that leaves late must not call for another at the next ping.
+func TestLateReportsDoNotBreedMore(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		const peers = 200
+		c, _ := s.pingedServer(peers)
+		c.pauseHubOften(400 * ms)
+		s.run(4 * second)
+		rate := s.controlRate(5 * second)
+		s.Logf("%d a second", rate)
+		s.want(rate < 2*peers, "%d control datagrams a second", rate)
+	})
+}
