@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"runtime"
-	"time"
 
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
@@ -20,12 +19,14 @@ const (
 	liveBurst      = 64
 	handshakeBurst = 512
 	otherBurst     = 32
-	// jobsPerWorker keeps a worker fed while its results wait their turn. A turn takes all results, so maxJobs bounds its length.
+	// Each handshake that ends brings half a dozen timers, which answer its peer's first probes. If those run late the peer
+	// searches, and that costs more than the handshake. So a turn takes resultBurst results, and while timers are overdue
+	// only one turn in lateTurns takes any. Callers wait meanwhile, which costs nothing. See journal/hub-turns.md.
+	resultBurst = 16
+	lateTurns   = 8
+	// jobsPerWorker keeps a worker fed while its results wait their turn.
 	jobsPerWorker = 64
 	maxJobs       = 512
-	// The control goroutine is behind once it has had work waiting for behindAfter. Others then make its system calls.
-	// That costs a wake-up, and makes the times of probes less exact, so it is far above any burst of a host that keeps up.
-	behindAfter = 20 * time.Millisecond
 )
 
 var errStopping = errors.New("the daemon is shutting down")
@@ -40,26 +41,29 @@ type machine interface {
 
 // control is the one goroutine that may touch the mesh, and the ways to reach it.
 type control struct {
-	inbox   *inbox
-	outbox  *pump.Outbox
-	alarm   *alarm
-	workers int
-	rang    chan struct{}
-	jobs    chan mesh.Job
-	results chan func(mono.Time)
-	calls   chan func(mono.Time)
-	stopped chan struct{}
+	inbox  *inbox
+	outbox *pump.Outbox
+	alarm  *alarm
+	// workers do key exchanges. There are helpers for sends, and as many for routes.
+	workers, helpers int
+	rang             chan struct{}
+	jobs             chan mesh.Job
+	results          chan func(mono.Time)
+	calls            chan func(mono.Time)
+	stopped          chan struct{}
 }
 
-func newControl(timer *alarm, outbox *pump.Outbox) *control {
+func newControl(timer *alarm, newIO func() plane.IO) *control {
 	// Half the cores at most, so that a storm of handshakes leaves the rest to live tunnels.
 	workers := max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())/2, 1)
+	helpers := max(workers/2, 1)
 	jobs := min(workers*jobsPerWorker, maxJobs)
 	return &control{
 		inbox:   newInbox(),
-		outbox:  outbox,
+		outbox:  pump.NewOutbox(newIO, helpers),
 		alarm:   timer,
 		workers: workers,
+		helpers: helpers,
 		rang:    make(chan struct{}, 1),
 		jobs:    make(chan mesh.Job, jobs),
 		results: make(chan func(mono.Time), jobs),
@@ -72,77 +76,78 @@ func newControl(timer *alarm, outbox *pump.Outbox) *control {
 func (c *control) run(ctx context.Context, m machine) {
 	defer close(c.stopped)
 	defer c.outbox.EndTurn(false)
-	queues := &c.inbox.queues
-	var busySince mono.Time
-	for {
-		if busySince == 0 {
-			busySince = mono.Now()
-		}
-		c.serve(m, classLive, liveBurst)
-		if m.Deadline() <= mono.Now() {
-			// A timeout must not pass judgement on a peer whose answer is already here.
-			c.serve(m, classLive, classes[classLive].limit)
-			m.Tick(mono.Now())
-		}
-		for range len(c.results) {
-			(<-c.results)(mono.Now())
-		}
-		select {
-		case call := <-c.calls:
-			c.endTurn(c.inbox.behind.Load()) // as it may take long
-			call(mono.Now())
-		default:
-		}
-		c.serve(m, classWanted, otherBurst)
-		c.serve(m, classHandshake, handshakeBurst)
-		c.serve(m, classHint, otherBurst)
-		now, due := mono.Now(), m.Deadline()
-		if due <= now {
-			c.ring()
-		} else {
-			c.alarm.ringBy(due)
-		}
-		if !c.hasWork() {
-			busySince = 0
-		}
-		c.endTurn(busySince != 0 && now.Sub(busySince) >= behindAfter)
+	var load backlog
+	for turn := 0; ctx.Err() == nil; turn++ {
+		behind := load.begin(mono.Now())
+		c.inbox.behind.Store(behind)
+		c.outbox.BeginTurn(behind)
+		c.takeTurn(m, turn)
+		c.outbox.EndTurn(behind)
 
-		// Select chooses evenly among the ready cases, so none of them can starve another.
-		select {
-		case e := <-queues[classLive]:
-			m.Handle(c.inbox.release(e), mono.Now())
-		case e := <-queues[classWanted]:
-			m.Handle(e, mono.Now())
-		case e := <-queues[classHandshake]:
-			m.Handle(c.inbox.release(e), mono.Now())
-		case e := <-queues[classHint]:
-			m.Handle(e, mono.Now())
-		case done := <-c.results:
-			done(mono.Now())
-		case call := <-c.calls:
-			call(mono.Now())
-		case <-c.rang:
-		case <-ctx.Done():
-			if !errors.Is(context.Cause(ctx), errHandingOver) {
-				m.Close(mono.Now())
-			}
-			return
+		now, due := mono.Now(), m.Deadline()
+		more := due <= now || c.hasWork()
+		if load.end(more, now); !more {
+			c.alarm.ringBy(due)
+			c.await(ctx, m)
 		}
+	}
+	if !errors.Is(context.Cause(ctx), errHandingOver) {
+		m.Close(mono.Now())
 	}
 }
 
-// hasWork reports whether the next turn will begin at once.
+func (c *control) takeTurn(m machine, number int) {
+	began := mono.Now()
+	c.serve(m, classLive, liveBurst)
+	if m.Deadline() <= mono.Now() {
+		// A timeout must not pass judgement on a peer whose answer is already here.
+		c.serve(m, classLive, classes[classLive].limit)
+		m.Tick(mono.Now())
+	}
+	if overdue := m.Deadline() < began; !overdue || number%lateTurns == 0 {
+		for range min(len(c.results), resultBurst) {
+			(<-c.results)(mono.Now())
+		}
+	}
+	select {
+	case call := <-c.calls:
+		c.outbox.Release() // as it may take long
+		call(mono.Now())
+	default:
+	}
+	c.serve(m, classWanted, otherBurst)
+	c.serve(m, classHandshake, handshakeBurst)
+	c.serve(m, classHint, otherBurst)
+}
+
+// await sleeps until there is something to do, and does the first thing.
+func (c *control) await(ctx context.Context, m machine) {
+	queues := &c.inbox.queues
+	select {
+	case e := <-queues[classLive]:
+		m.Handle(c.inbox.release(e), mono.Now())
+	case e := <-queues[classWanted]:
+		m.Handle(e, mono.Now())
+	case e := <-queues[classHandshake]:
+		m.Handle(c.inbox.release(e), mono.Now())
+	case e := <-queues[classHint]:
+		m.Handle(e, mono.Now())
+	case done := <-c.results:
+		done(mono.Now())
+	case call := <-c.calls:
+		call(mono.Now())
+	case <-c.rang:
+	case <-ctx.Done():
+	}
+}
+
+// hasWork reports whether an event or a result is waiting.
 func (c *control) hasWork() bool {
-	waiting := len(c.rang) + len(c.results) + len(c.inbox.unrouted)
+	waiting := len(c.results)
 	for _, queue := range c.inbox.queues {
 		waiting += len(queue)
 	}
 	return waiting > 0
-}
-
-func (c *control) endTurn(behind bool) {
-	c.inbox.behind.Store(behind)
-	c.outbox.EndTurn(behind)
 }
 
 // serve handles up to limit of the events of a class that are waiting now.

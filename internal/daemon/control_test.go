@@ -14,7 +14,6 @@ import (
 	"laneway/internal/config"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
-	"laneway/internal/pump"
 	"laneway/internal/uplink"
 	"laneway/internal/uplink/uplinktest"
 )
@@ -50,7 +49,7 @@ func drive(t *testing.T, deadline mono.Time, fill func(*inbox)) (c *control, r *
 	if err != nil {
 		t.Fatal(err)
 	}
-	c, r = newControl(timer, pump.NewOutbox(func() plane.IO { return nil })), &recorder{deadline: deadline, ticked: make(chan int, 1)}
+	c, r = newControl(timer, func() plane.IO { return nil }), &recorder{deadline: deadline, ticked: make(chan int, 1)}
 	fill(c.inbox)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -125,6 +124,39 @@ func TestBusyTimersLeaveTurnsForHandshakes(t *testing.T) {
 	}
 	if ticks > mostTicks {
 		t.Errorf("%d handshakes took %d turns", handshakes, ticks)
+	}
+}
+
+// overdue is a machine with work for so many Ticks, all due long ago.
+type overdue struct {
+	recorder
+	ticks int
+}
+
+func (o *overdue) Tick(mono.Time) { o.ticks-- }
+
+func (o *overdue) Deadline() mono.Time {
+	if o.ticks > 0 {
+		return mono.Start
+	}
+	return mono.Never
+}
+
+// A tunnel that is new needs its timers, or its peer takes it for dead.
+func TestHandshakesEndSlowlyWhileTimersAreOverdue(t *testing.T) {
+	c, m, ended := newControl(nil, func() plane.IO { return nil }), &overdue{ticks: 2 * lateTurns}, 0
+	for range cap(c.results) {
+		c.results <- func(mono.Time) { ended++ }
+	}
+	turn := 0
+	for ; m.ticks > 1; turn++ {
+		c.takeTurn(m, turn)
+	}
+	if ended != 2*resultBurst {
+		t.Errorf("%d ended in %d late turns, want %d", ended, turn, 2*resultBurst)
+	}
+	if c.takeTurn(m, turn); ended != 3*resultBurst {
+		t.Errorf("%d ended once the timers had caught up", ended-2*resultBurst)
 	}
 }
 
@@ -260,7 +292,7 @@ func TestAHandshakesRouteIsLookedUpAheadOnlyWhileControlIsBehind(t *testing.T) {
 	go in.route(t.Context())
 	for source, behind := range []bool{false, true} {
 		e := from(plane.EventHandshake, source)
-		e.From.Local = local
+		e.From.Local, e.Header.Counter = local, 1
 		in.behind.Store(behind)
 		in.post(e)
 		got := in.release(<-in.queues[classHandshake])

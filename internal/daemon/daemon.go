@@ -91,7 +91,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		p.device, queueOf = edge.stack, edge.stack.QueueOf
 	}
 	output := pump.NewOutput(p.device, p.carrier)
-	p.control = newControl(edge.controlAlarm, pump.NewOutbox(output.NewIO))
+	p.control = newControl(edge.controlAlarm, output.NewIO)
 	p.control.inbox.links.Store(edge.links)
 	p.plane = plane.New(plane.Config{
 		Cipher:    cfg.Cipher,
@@ -184,7 +184,9 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 	go p.weighNames(ctx)
 	group.Go(func() error { p.answerNames(ctx); return nil })
 	group.Go(func() error { p.control.outbox.Run(ctx); return nil })
-	group.Go(func() error { p.control.inbox.route(ctx); return nil })
+	for range min(p.control.helpers, nic.ParallelLookUps-1) {
+		group.Go(func() error { p.control.inbox.route(ctx); return nil })
+	}
 	for range p.control.workers {
 		group.Go(func() error { p.control.work(ctx); return nil })
 	}

@@ -50,18 +50,17 @@ const (
 	// needed, to be answered there. copyBuckets is so many that different messages seldom count as copies.
 	copyShare   = 4
 	copyBuckets = 16384
-	// maxUnrouted is some 20 ms of look-ups. Any more handshakes go without, so that a flood of junk is not slowed by them.
-	maxUnrouted = 512
 )
 
 // inbox carries events from the data path's threads to the control goroutine.
 type inbox struct {
 	queues    [numClasses]chan plane.Event
 	overflows bound.Counts
-	// While the control goroutine is behind, handshakes first wait in unrouted, until links knows the routes to their sources.
-	behind   atomic.Bool
-	unrouted chan plane.Event
-	links    atomic.Pointer[uplink.Set]
+	// While the control goroutine is behind, what it may answer a stranger for first waits here, until links knows
+	// the route back. That takes 50 µs, so with a crowd at the door it would leave that goroutine time for nothing else.
+	behind                       atomic.Bool
+	unroutedCalls, unroutedHints chan plane.Event
+	links                        atomic.Pointer[uplink.Set]
 
 	seed    maphash.Seed
 	waiting [sourceBuckets]atomic.Int32 // handshakes, by source
@@ -70,7 +69,10 @@ type inbox struct {
 }
 
 func newInbox() *inbox {
-	in := &inbox{seed: maphash.MakeSeed(), unrouted: make(chan plane.Event, maxUnrouted)}
+	in := &inbox{
+		seed:          maphash.MakeSeed(),
+		unroutedCalls: make(chan plane.Event, classes[classHandshake].limit), unroutedHints: make(chan plane.Event, classes[classHint].limit),
+	}
 	for c := range in.queues {
 		in.queues[c] = make(chan plane.Event, classes[c].limit)
 	}
@@ -106,14 +108,18 @@ func (in *inbox) post(e plane.Event) bool {
 		in.refuse(e)
 		return false
 	}
-	if c == classHandshake && in.behind.Load() && offer(in.unrouted, e) {
-		return true
+	switch {
+	case !in.behind.Load():
+	case e.Kind == plane.EventHandshake && e.Header.Counter == 1:
+		return in.enqueue(in.unroutedCalls, e)
+	case e.Kind == plane.EventUnknownIndex:
+		return in.enqueue(in.unroutedHints, e)
 	}
-	return in.enqueue(e)
+	return in.enqueue(in.queues[c], e)
 }
 
-func (in *inbox) enqueue(e plane.Event) bool {
-	queued := offer(in.queues[classOf(e)], e)
+func (in *inbox) enqueue(queue chan plane.Event, e plane.Event) bool {
+	queued := offer(queue, e)
 	if !queued {
 		in.refuse(e)
 	}
@@ -125,16 +131,18 @@ func (in *inbox) refuse(e plane.Event) {
 	in.overflows.Overflow(classes[classOf(e)].table)
 }
 
-// route passes on the handshakes in unrouted, until ctx ends.
+// route passes on the events that are unrouted, until ctx ends. Several goroutines may run it.
 func (in *inbox) route(ctx context.Context) {
 	for {
+		var e plane.Event
 		select {
-		case e := <-in.unrouted:
-			in.links.Load().Foresee(e.From)
-			in.enqueue(e)
+		case e = <-in.unroutedCalls:
+		case e = <-in.unroutedHints:
 		case <-ctx.Done():
 			return
 		}
+		in.links.Load().Foresee(e.From)
+		in.enqueue(in.queues[classOf(e)], e)
 	}
 }
 

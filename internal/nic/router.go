@@ -24,10 +24,13 @@ type Router struct {
 	// VRF is the index of the device that their sockets are bound to, as by 'ip vrf exec', or 0.
 	VRF int
 	// Listed is what ListRules last gave, and Try is udp.Ports.Try.
-	Listed uplink.Rules
-	Try    func(from, to netip.AddrPort, held int) (link int, err error)
-	socket *routeSocket
+	Listed  uplink.Rules
+	Try     func(from, to netip.AddrPort, held int) (link int, err error)
+	sockets *[ParallelLookUps]routeSocket
 }
+
+// ParallelLookUps is how many goroutines a Router serves at once.
+const ParallelLookUps = 3
 
 type routeSocket struct {
 	mu     sync.Mutex
@@ -35,17 +38,39 @@ type routeSocket struct {
 	buffer [32 << 10]byte // for a request, and then its reply
 }
 
-// OpenRouter returns one with a socket of its own, which its copies share.
+// OpenRouter returns one with sockets of its own, which its copies share.
 func OpenRouter() (Router, error) {
-	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
-	if err != nil {
-		return Router{}, fmt.Errorf("open a socket to look up routes: %w", err)
+	r := Router{sockets: new([ParallelLookUps]routeSocket)}
+	for i := range r.sockets {
+		fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
+		if err != nil {
+			return Router{}, errors.Join(fmt.Errorf("open a socket to look up routes: %w", err), closeAll(r.sockets[:i]))
+		}
+		r.sockets[i].fd = fd
 	}
-	return Router{socket: &routeSocket{fd: fd}}, nil
+	return r, nil
 }
 
 // Close must follow the last look-up.
-func (r Router) Close() error { return unix.Close(r.socket.fd) }
+func (r Router) Close() error { return closeAll(r.sockets[:]) }
+
+func closeAll(sockets []routeSocket) (err error) {
+	for i := range sockets {
+		err = errors.Join(err, unix.Close(sockets[i].fd))
+	}
+	return err
+}
+
+// lock returns a socket that it has locked, and waits only if all are in use.
+func (r Router) lock() *routeSocket {
+	for i := range r.sockets {
+		if s := &r.sockets[i]; s.mu.TryLock() {
+			return s
+		}
+	}
+	r.sockets[0].mu.Lock()
+	return &r.sockets[0]
+}
 
 // Rules is that of uplink.Router.
 func (r Router) Rules() uplink.Rules { return r.Listed }
@@ -126,8 +151,7 @@ func noRoute(err error) uplink.Route {
 }
 
 func (r Router) get(q uplink.Query, flags uint32) (uplink.Route, error) {
-	s := r.socket
-	s.mu.Lock()
+	s := r.lock()
 	defer s.mu.Unlock()
 	// The kernel has queued its one reply by the time that the write returns, and takes no lock that another program can hold for long.
 	if _, err := rawcall.Write(s.fd, r.appendRequest(s.buffer[:0], q, flags)); err != nil {

@@ -46,15 +46,15 @@ func TestAFailureToAskForbidsNothing(t *testing.T) {
 	}
 	router, peer := testRouter(t), netip.MustParseAddrPort("10.0.0.2:4242")
 	look := func() *uplink.Set { return uplink.New(interfaces, router, &config.Config{}, netip.IPv4Unspecified()) }
-	good, fd := look(), router.socket.fd
+	good, fd := look(), router.sockets[0].fd
 	route := good.Routes(peer)[0]
 
-	router.socket.fd = -1
+	router.sockets[0].fd = -1
 	blind := look()
 	if len(blind.Routes(peer)) == 0 || blind.Cost(route) == uplink.Gone || good.Stale() {
 		t.Errorf("with no answers, the ways are %v and %v costs %d", blind.Routes(peer), route, blind.Cost(route))
 	}
-	if router.socket.fd = fd; !blind.Stale() || good.Stale() {
+	if router.sockets[0].fd = fd; !blind.Stale() || good.Stale() {
 		t.Error("only the Set that had no answers should be stale")
 	}
 }

@@ -2,35 +2,43 @@ package pump
 
 import (
 	"context"
+	"hash/maphash"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
 const (
-	// postBatch is how many datagrams are worth waking the Outbox's goroutine for.
+	// postBatch is how many datagrams are worth waking a chute's goroutine for.
 	postBatch = 32
-	// maxPosted bounds those that wait for it. The caller then sends them itself.
-	maxPosted = 128
+	// maxPosted bounds those that wait in one, to some 10 ms of sends. The caller then sends them itself.
+	maxPosted = 512
 )
 
 // Outbox is the control goroutine's way out. A third of that goroutine's time in a storm of handshakes or failovers is spent in sends.
-// So while it is behind, what needs no place among a tunnel's data is left to another. All that goes to one address keeps its order.
+// So while it is behind, what needs no place among a tunnel's data is left to others. All that goes to one address keeps its order.
 // See journal/control-without-system-calls.md.
 type Outbox struct {
 	plane.IO // the caller's
-	own      plane.IO
-	wake     chan struct{}
+	seed     maphash.Seed
+	chutes   []chute
+	posting  atomic.Bool
+	dropped  atomic.Int64 // that Send has yet to report
+}
+
+// chute has the posted datagrams of some addresses, and a goroutine to send them.
+type chute struct {
+	io   plane.IO
+	wake chan struct{}
 
 	// sending is held while leaving is taken and sent.
 	sending sync.Mutex
 	// mu guards the rest. leaving changes under both locks, and all of it was posted before posted.
 	mu              sync.Mutex
-	posting         bool
 	posted, leaving letters
-	dropped         int // that Send has yet to report
 }
 
 // letters is datagrams whose bytes lie end to end.
@@ -54,9 +62,13 @@ func (l *letters) hasOneFor(path *plane.Path) bool {
 	return slices.ContainsFunc(l.all, func(l letter) bool { return l.path.Addr.Addr() == path.Addr.Addr() })
 }
 
-// NewOutbox returns one that sends at once.
-func NewOutbox(newIO func() plane.IO) *Outbox {
-	return &Outbox{IO: newIO(), own: newIO(), wake: make(chan struct{}, 1)}
+// NewOutbox returns one that sends at once, and can post to so many goroutines.
+func NewOutbox(newIO func() plane.IO, senders int) *Outbox {
+	o := &Outbox{IO: newIO(), seed: maphash.MakeSeed(), chutes: make([]chute, senders)}
+	for i := range o.chutes {
+		o.chutes[i].io, o.chutes[i].wake = newIO(), make(chan struct{}, 1)
+	}
+	return o
 }
 
 // mayWait reports whether a datagram is outside every sequence that the data path's threads send in.
@@ -66,78 +78,106 @@ func mayWait(gsos []plane.GSOBatch) bool {
 	}
 	h, err := wire.ParseHeader(gsos[0].Data)
 	isPunch := err != nil
-	return isPunch || h.Type == wire.TypeLaneControl || h.Type == wire.TypeHandshake || h.Type == wire.TypeRecvError
+	if isPunch || h.Type == wire.TypeLaneControl || h.Type == wire.TypeHandshake || h.Type == wire.TypeRecvError {
+		return true
+	}
+	// These share their counter with a Nebula's data, but not with a Laneway's.
+	isMessage := h.Type == wire.TypeTest || h.Type == wire.TypeLighthouse || h.Type == wire.TypeRelayControl
+	return isMessage && h.Reserved&wire.FlagLaneway != 0
 }
 
 // Send is that of plane.IO. It reports the loss of a posted datagram in a later call.
 func (o *Outbox) Send(path plane.Path, gsos []plane.GSOBatch) (dropped int) {
-	o.mu.Lock()
-	dropped, o.dropped = o.dropped, 0
-	posts := o.posting && mayWait(gsos)
+	c := &o.chutes[maphash.Comparable(o.seed, path.Addr.Addr())%uint64(len(o.chutes))]
+	c.mu.Lock()
+	posts := o.posting.Load() && mayWait(gsos) // under the lock, or EndTurn could miss it
 	if posts {
-		o.posted.add(path, gsos[0])
+		c.posted.add(path, gsos[0])
 	}
-	waiting := len(o.posted.all)
-	wouldPass := !posts && (o.posted.hasOneFor(&path) || o.leaving.hasOneFor(&path))
-	o.mu.Unlock()
+	waiting := len(c.posted.all)
+	wouldPass := !posts && (c.posted.hasOneFor(&path) || c.leaving.hasOneFor(&path))
+	c.mu.Unlock()
 	if wouldPass || waiting >= maxPosted {
-		o.flush()
+		o.flush(c)
 	} else if posts && waiting == postBatch {
-		o.ring()
+		c.ring()
 	}
-	if posts {
-		return dropped
+	if !posts {
+		dropped = o.IO.Send(path, gsos)
 	}
-	return dropped + o.IO.Send(path, gsos)
+	return dropped + int(o.dropped.Swap(0))
 }
 
-// EndTurn has all that is posted leave, and says whether the caller is behind, and so whether the next turn's datagrams may wait.
-// If it is not, they have left when it returns.
+// BeginTurn says whether the caller is behind, and so whether datagrams may wait until EndTurn.
+func (o *Outbox) BeginTurn(behind bool) { o.posting.Store(behind) }
+
+// EndTurn has all that is posted leave. Unless the caller is behind, it has left when this returns.
 func (o *Outbox) EndTurn(behind bool) {
-	o.mu.Lock()
-	waiting := len(o.posted.all) + len(o.leaving.all)
-	o.posting = behind
-	o.mu.Unlock()
-	switch {
-	case waiting == 0:
-	case behind:
-		o.ring()
-	default:
-		o.flush()
+	o.posting.Store(false)
+	if behind {
+		o.Release()
+		return
+	}
+	for i := range o.chutes {
+		if c := &o.chutes[i]; c.holdsAny() {
+			o.flush(c)
+		}
 	}
 }
 
-func (o *Outbox) ring() {
+// Release has others send what has been posted so far.
+func (o *Outbox) Release() {
+	for i := range o.chutes {
+		if c := &o.chutes[i]; c.holdsAny() {
+			c.ring()
+		}
+	}
+}
+
+func (c *chute) holdsAny() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.posted.all)+len(c.leaving.all) > 0
+}
+
+func (c *chute) ring() {
 	select {
-	case o.wake <- struct{}{}:
+	case c.wake <- struct{}{}:
 	default:
 	}
 }
 
-// flush returns once all that was posted has left.
-func (o *Outbox) flush() {
-	o.sending.Lock()
-	defer o.sending.Unlock()
-	o.mu.Lock()
-	o.posted, o.leaving = o.leaving, o.posted
-	o.mu.Unlock()
-	dropped := 0
-	for i := range o.leaving.all {
-		l := &o.leaving.all[i]
-		dropped += o.own.Send(l.path, l.gso[:])
+// flush returns once all that was posted to c has left.
+func (o *Outbox) flush(c *chute) {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	c.mu.Lock()
+	c.posted, c.leaving = c.leaving, c.posted
+	c.mu.Unlock()
+	for i := range c.leaving.all {
+		l := &c.leaving.all[i]
+		o.dropped.Add(int64(c.io.Send(l.path, l.gso[:])))
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	clear(o.leaving.all)
-	o.leaving, o.dropped = letters{o.leaving.all[:0], o.leaving.data[:0]}, o.dropped+dropped
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	clear(c.leaving.all)
+	c.leaving = letters{c.leaving.all[:0], c.leaving.data[:0]}
 }
 
 // Run sends what is posted, until ctx ends.
 func (o *Outbox) Run(ctx context.Context) {
+	var senders sync.WaitGroup
+	for i := range o.chutes {
+		senders.Go(func() { o.serve(ctx, &o.chutes[i]) })
+	}
+	senders.Wait()
+}
+
+func (o *Outbox) serve(ctx context.Context, c *chute) {
 	for {
 		select {
-		case <-o.wake:
-			o.flush()
+		case <-c.wake:
+			o.flush(c)
 		case <-ctx.Done():
 			return
 		}

@@ -34,7 +34,7 @@ func (n *network) Send(path plane.Path, gsos []plane.GSOBatch) (dropped int) {
 
 func newNetwork() (*network, *Outbox) {
 	n := &network{came: map[netip.Addr][]uint64{}}
-	return n, NewOutbox(func() plane.IO { return n })
+	return n, NewOutbox(func() plane.IO { return n }, 3)
 }
 
 func peerAddr(n int) netip.Addr { return netip.AddrFrom4([4]byte{198, 18, 0, byte(n)}) }
@@ -55,13 +55,15 @@ func TestAnOutboxSendsEverythingOnceAndInOrderForEachAddress(t *testing.T) {
 		running.Go(func() { o.Run(ctx) })
 		want, counter := map[netip.Addr][]uint64{}, uint64(0)
 		for range rapid.IntRange(1, 8).Draw(t, "turns") {
-			o.EndTurn(rapid.IntRange(0, 3).Draw(t, "backlog") > 0)
-			for range rapid.IntRange(0, 2*maxPosted).Draw(t, "datagrams") {
+			behind := rapid.IntRange(0, 3).Draw(t, "backlog") > 0
+			o.BeginTurn(behind)
+			for range rapid.IntRange(0, 2*postBatch*len(o.chutes)).Draw(t, "datagrams") {
 				to := peerAddr(rapid.IntRange(1, 100).Draw(t, "peer"))
 				counter++
 				sendOne(o, to, rapid.SampledFrom(types).Draw(t, "type"), counter)
 				want[to] = append(want[to], counter)
 			}
+			o.EndTurn(behind)
 		}
 		o.EndTurn(false)
 		stop()
@@ -77,7 +79,7 @@ func TestAnOutboxSendsEverythingOnceAndInOrderForEachAddress(t *testing.T) {
 func TestAnOutboxKeepsOnlyWhatMayWaitAndOnlyWhileItsCallerIsBehind(t *testing.T) {
 	n, o := newNetwork()
 	sendOne(o, peerAddr(1), wire.TypeLaneControl, 1)
-	o.EndTurn(true)
+	o.BeginTurn(true)
 	sendOne(o, peerAddr(2), wire.TypeLaneControl, 2)
 	sendOne(o, peerAddr(3), wire.TypeData, 3)
 	if len(n.came) != 2 || n.came[peerAddr(2)] != nil {
@@ -94,7 +96,7 @@ func TestAnOutboxKeepsOnlyWhatMayWaitAndOnlyWhileItsCallerIsBehind(t *testing.T)
 func TestAnOutboxReportsTheLossOfWhatWasPosted(t *testing.T) {
 	n, o := newNetwork()
 	n.refuses = peerAddr(1)
-	o.EndTurn(true)
+	o.BeginTurn(true)
 	dropped := sendOne(o, peerAddr(1), wire.TypeHandshake, 1)
 	o.EndTurn(false)
 	if dropped += sendOne(o, peerAddr(2), wire.TypeHandshake, 1); dropped != 1 {

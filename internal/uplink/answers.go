@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxRemembered bounds each table of the kernel's answers.
-	maxRemembered = 1 << 16
+	// maxRemembered bounds each table of the kernel's answers. A peer takes two, and as many for each other port that it sends from.
+	maxRemembered = 1 << 18
 	// A check repeats one look-up of each group, and then maxChecked that take turns. So does each group beyond maxGroups.
 	maxGroups, maxChecked = 1 << 11, 1 << 7
 	// A Set whose answers have doubled, and grown by manyAnswers, is renewed after renewAfter checks, which sheds those about peers that have gone.
