@@ -60,3 +60,9 @@ So a heavy UDP flow on such a lane begins a stream, whatever it carries. The win
 
 The real runs had four cores of a busy VM, at raised priority, with no time stolen. The UDP flow itself got 19 to 23 Mbit/s, against 22, and none out of order.
 Flows of datagrams under 1,200 bytes still get no window. The stream lasts as long as the flow is heavy, even if it slows to fit its path.
+
+## What QUIC still loses
+
+Eight QUIC transfers got 126 to 302 Mbit/s of 365 in seven more runs of 8 or 10 s, on a VM with a load of about 100. The target is 75%, and three runs met it.
+In three of them each connection was recorded. Some have 40 to 44 Mbit/s, which is their whole path. Others have 15 to 17, or about 30, and the sum rises by about one packet for each of those in a round trip. The daemons dropped nothing.
+With no loss on the paths, one to four of the eight were slow in the same way. So the likely cause is that quic-go leaves slow start at a delay of 5 ms, which one repair or one late wake-up gives, and its Reno then needs over 10 s. That was not confirmed inside quic-go.
