@@ -24,7 +24,7 @@
 ## Checks
 
 `scripts/same-traffic` ran against e3a2b90a three times: after `seal` and `index`, after the next three leaves, and after the rest. All of some 2,800 scenarios sent the same bytes at the same times, but one.
-`TestUpgradesAtRandomInAMixedFleet` has another digest in each of six runs of e3a2b90a itself, with the same number of datagrams, so it shows nothing.
+`TestUpgradesAtRandomInAMixedFleet` has another digest in each of six runs of e3a2b90a itself, with the same number of datagrams, so it shows nothing. That was the order of a map, in which flows sent their markers as an upgrade began. They now go oldest first, and three runs agree.
 
 `early` and some smaller parts had a fourth run, against their parent. `withhold` was compared in the 131 scenarios of outages, windows, retries, gateways and pauses, which were all equal.
 

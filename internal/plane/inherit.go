@@ -70,9 +70,12 @@ func (p *Plane) Save(now mono.Time) *Saver {
 }
 
 func (sv *Saver) saveFlows(o *Outbound, q *Ingress, queue uint8, now mono.Time) {
+	recent := func(f *flow) bool { return f.leg != nil && now.Sub(f.seen) < arrived }
+	for _, id := range q.oldestFirst(func(f *flow) bool { return recent(f) && f.isBehind() }) {
+		o.catchUp(q.flows[id], &id, now)
+	}
 	for id, f := range q.flows {
-		if f.leg != nil && now.Sub(f.seen) < arrived {
-			o.catchUp(f, &id, now)
+		if recent(f) {
 			if sent := sv.sent[f.leg]; len(sent) == cap(sent) { // append's own steps would copy a long list five times
 				sv.sent[f.leg] = slices.Grow(sent, 3*len(sent))
 			}
@@ -84,16 +87,19 @@ func (sv *Saver) saveFlows(o *Outbound, q *Ingress, queue uint8, now mono.Time) 
 	}
 }
 
-// endStreams ends those of q's flows, oldest first, so that a simulation can be repeated.
-func (o *Outbound) endStreams(q *Ingress, now mono.Time) {
-	var ids []packet.Flow
+// oldestFirst returns some of q's flows in an order by which a simulation can be repeated.
+func (q *Ingress) oldestFirst(wanted func(*flow) bool) (ids []packet.Flow) {
 	for id, f := range q.flows {
-		if f.stream != nil {
+		if wanted(f) {
 			ids = append(ids, id)
 		}
 	}
 	slices.SortFunc(ids, func(a, b packet.Flow) int { return cmp.Compare(q.flows[a].generation, q.flows[b].generation) })
-	for _, id := range ids {
+	return ids
+}
+
+func (o *Outbound) endStreams(q *Ingress, now mono.Time) {
+	for _, id := range q.oldestFirst(func(f *flow) bool { return f.stream != nil }) {
 		f := q.flows[id]
 		if t := f.tunnel.orSuccessor(); t != nil {
 			o.moveNow(f, &id, t, now)
@@ -101,12 +107,15 @@ func (o *Outbound) endStreams(q *Ingress, now mono.Time) {
 	}
 }
 
+// isBehind reports whether f is on a lane that has left its leg, or must.
+func (f *flow) isBehind() bool {
+	t, l := f.tunnel, f.leg.lane
+	return f.leg != t.nebula.tx && !t.removed.Load() && (l.hasClasses() || f.leg != t.legOf(l.number))
+}
+
 // catchUp makes now the move that a flow's next packet would. Only a lane's last leg is handed over, so a successor could send no marker on another.
 func (o *Outbound) catchUp(f *flow, id *packet.Flow, now mono.Time) {
 	t, l := f.tunnel, f.leg.lane
-	if f.leg == t.nebula.tx || t.removed.Load() {
-		return
-	}
 	if l.endClasses(); f.leg != t.legOf(l.number) {
 		o.moveNow(f, id, t, now)
 	}
@@ -123,9 +132,14 @@ func (o *Outbound) moveNow(f *flow, id *packet.Flow, t *Tunnel, now mono.Time) {
 
 // endClasses starts a new leg if there are others beside the present one. Their counters are not saved, so the successor must not go on with their keys.
 func (l *Lane) endClasses() {
-	if leg := l.tx.Load(); leg != nil && len(leg.others()) > 0 && !leg.retired.Load() && !l.Steer(leg.path, usualDrain) {
+	if l.hasClasses() && !l.Steer(l.Path(), usualDrain) {
 		l.Retire(usualDrain)
 	}
+}
+
+func (l *Lane) hasClasses() bool {
+	leg := l.tx.Load()
+	return leg != nil && len(leg.others()) > 0 && !leg.retired.Load()
 }
 
 func (e *epoch) save() handover.Epoch {
