@@ -34,6 +34,8 @@ type idleWait struct {
 	outer *os.File // closing it ends the wait
 	conn  syscall.RawConn
 	ready func(outer uintptr) bool
+	// armed says that the outer set is watching the inner.
+	armed bool
 }
 
 func newIdleWait(inner int) (*idleWait, error) {
@@ -47,10 +49,13 @@ func newIdleWait(inner int) (*idleWait, error) {
 		return nil, errors.Join(err, w.outer.Close())
 	}
 	w.ready = func(outer uintptr) bool {
-		// Taking the event disarms the inner set, and finding none arms it.
-		var event [1]unix.EpollEvent
-		return len(poll(int(outer), event[:])) > 0 ||
-			unix.EpollCtl(int(outer), unix.EPOLL_CTL_MOD, inner, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}) != nil
+		if w.armed { // until its event is taken
+			var event [1]unix.EpollEvent
+			w.armed = len(poll(int(outer), event[:])) == 0
+		} else {
+			w.armed = unix.EpollCtl(int(outer), unix.EPOLL_CTL_MOD, inner, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}) == nil
+		}
+		return !w.armed
 	}
 	w.conn, err = w.outer.SyscallConn()
 	return w, err

@@ -18,6 +18,8 @@ const (
 	roundTime = 60 * time.Microsecond
 	// saturated is how long a worker must find work without a break before it calls another.
 	saturated = 1500 * time.Microsecond
+	// So many brief sleeps in a row show that bulk traffic keeps coming.
+	steadySleeps = 4
 	// unbrokenRounds is more than a train or two bring.
 	unbrokenRounds = 12
 	// A source with a backlog is shared while at most few workers are active.
@@ -34,8 +36,10 @@ type worker struct {
 	// gathered is the queues whose packets are in out, and that have yet to be put back.
 	gathered []*source
 	carried  load // in this round
-	// brief says that its last sleep was shorter than linger, and sharer that it is counted in sharing.
-	brief, sharer bool
+	// briefSleeps counts its last sleeps in the runtime's poller that were shorter than linger.
+	briefSleeps int
+	// sharer says that it is counted in sharing.
+	sharer bool
 	// free says that this round has one source, and that the worker may keep its P while it waits for more of it.
 	free bool
 	// waited is how much of the round was such a wait, which is a break and no stall.
@@ -147,7 +151,7 @@ func (w *worker) sleep(events []unix.EpollEvent) []unix.EpollEvent {
 	if w.alarm.at.Get() < w.plane.StreamsDue() { // it would ring in vain
 		w.resetAlarm()
 	}
-	for left := w.linger; w.brief && left >= time.Millisecond && !w.stopped.Load(); left = w.linger - mono.Now().Sub(start) {
+	for left := w.linger; w.lingers() && left >= time.Millisecond && !w.stopped.Load(); left = w.linger - mono.Now().Sub(start) {
 		if ready := await(w.epoll, events, left); len(ready) > 0 {
 			return ready
 		}
@@ -155,10 +159,18 @@ func (w *worker) sleep(events []unix.EpollEvent) []unix.EpollEvent {
 	if err := w.idle.wait(); err != nil && !w.stopped.Load() {
 		w.fail(fmt.Errorf("wait for packets: %w", err))
 	}
-	if w.brief = mono.Now().Sub(start) < w.linger; w.brief {
+	if mono.Now().Sub(start) >= w.linger {
+		w.briefSleeps = 0
+	} else if w.briefSleeps++; w.lingers() {
 		runtime.Gosched() // this thread was the runtime's poller, and yielding has another take that over
 	}
 	return nil
+}
+
+// lingers reports whether the worker is to wait in the kernel first. A train and its acknowledgements make a brief sleep
+// or two, and to linger after those would only add wake-ups.
+func (w *worker) lingers() bool {
+	return w.briefSleeps >= steadySleeps || w.briefSleeps > 0 && w.pool == w.light
 }
 
 // round gives each source that is due one batch. The queues' packets share their sends.

@@ -119,3 +119,14 @@ func TestLongRoundOfSmallPacketsNarrowsOnlyForAnotherCore(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlySteadyBulkTrafficIsLingeredFor(t *testing.T) {
+	r := newRig(t)
+	light, bulk := r.worker, &worker{pool: r.worker.bulk}
+	for sleeps, want := range map[int][2]bool{0: {false, false}, 1: {true, false}, steadySleeps: {true, true}} {
+		light.briefSleeps, bulk.briefSleeps = sleeps, sleeps
+		if got := [2]bool{light.lingers(), bulk.lingers()}; got != want {
+			t.Errorf("after %d brief sleeps, the light and the bulk worker linger: %v", sleeps, got)
+		}
+	}
+}
