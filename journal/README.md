@@ -54,6 +54,7 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 | [Rooflines](cpu-rooflines.md) | What stands between the data path and the hardware's limit |
 | [Crowds](crowds.md), [control shards](control-shards.md), [control's system calls](control-without-system-calls.md), [a hub's turns](hub-turns.md) | Clients must not make a slow server slower |
 | [Classes](classes.md) | Weights in the schedulers that there are. A host is offered only so much more than it uses, and outside a crowd the lower class gives way |
+| [A site's cap](site-caps.md) | Each host lends its equal share to the lighthouses, which lease out only what they are lent |
 | [Trunks](trunks.md) | One budget for all the peers behind a bottleneck, with turns out and grants in |
 | [Trains](trains.md) | Streams stay on in a crowd, in bursts of 22 kB with pauses between |
 | [Each mechanism alone](mechanisms-alone.md) | What the doubtful ones gain |

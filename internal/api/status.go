@@ -22,6 +22,8 @@ type Status struct {
 	Pending []Pending `json:"pending"`
 	// Trunks lists those that have a crowd.
 	Trunks []Trunk `json:"trunks"`
+	// SiteCaps has those in force that this host shares.
+	SiteCaps []SiteCap `json:"site_caps,omitempty"`
 	// Classes is there if the host has traffic.classes.
 	Classes []Class `json:"classes,omitempty"`
 	Totals  Totals  `json:"totals"`

@@ -16,3 +16,21 @@ func drawClasses(p *page, classes []api.Class) {
 		p.line()
 	}
 }
+
+// drawSiteCaps draws nothing unless the host shares one.
+func drawSiteCaps(p *page, caps []api.SiteCap) {
+	var rows [][]span
+	for _, c := range caps {
+		note := text(dim, "")
+		if len(c.Silent) > 0 {
+			note = textf(iffy, "%d of %s silent", len(c.Silent), units.Count(c.Lighthouses, "lighthouse"))
+		} else if c.Full {
+			note = text(dim, "full")
+		}
+		rows = append(rows, []span{text(bold, c.From), text(bold, c.To), rate(c.Rate), textf(plain, "%d", c.Hosts), rate(c.Allowed), rate(c.Used), note})
+	}
+	if len(rows) > 0 {
+		p.table([]string{"CAP FROM", "TO", ">RATE", ">HOSTS", ">MAY SEND", ">SENDING", ""}, rows)
+		p.line()
+	}
+}

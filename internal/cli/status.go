@@ -74,6 +74,7 @@ func drawStatus(p *page, s *api.Status, peers []api.Peer) {
 	p.line()
 	drawLinks(p, s.Host.Links)
 	drawTrunks(p, s.Trunks)
+	drawSiteCaps(p, s.SiteCaps)
 	drawClasses(p, s.Classes)
 	drawHealth(p, s.Health)
 	p.line()

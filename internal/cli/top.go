@@ -183,6 +183,7 @@ func (v *topView) move(by int) {
 
 func (v *topView) draw(p *page) {
 	drawHost(p, v.status)
+	drawSiteCaps(p, v.status.SiteCaps)
 	drawClasses(p, v.status.Classes)
 	if v.err != nil {
 		p.prose(text(bad, "STALE "), text(bad, v.err.Error()))

@@ -40,6 +40,7 @@ type Config struct {
 	Fleet           Fleet
 
 	UntilRestart UntilRestart // which no file sets
+	SiteCaps     SiteCaps     // nor these
 }
 
 // PKI names this host's credentials. CA, Cert and Key each hold a path or inline PEM.

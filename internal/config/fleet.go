@@ -26,7 +26,8 @@ type SharedRules struct {
 	Cipher      Cipher
 	Firewall    RuleSet            // for every host
 	Groups      map[string]RuleSet // for the hosts of one group
-	Settings    Shared             // for every host
+	Trunks      []SiteCap
+	Settings    Shared // for every host
 	// GroupSettings are in the order of the file, and have only the groups with any.
 	GroupSettings []GroupSettings
 }
@@ -57,6 +58,7 @@ func ParseSharedRules(name string, data []byte) (*SharedRules, error) {
 		live("cipher", &s.Cipher, oneOf(CipherAES, CipherChaChaPoly)),
 		live("firewall", &s.Firewall, ruleSet),
 		live("groups", &s.Groups, s.groups),
+		live("trunks", &s.Trunks, siteCaps),
 		live("settings", &s.Settings, shared),
 	} {
 		readers[key.key], keys = key.read, append(keys, key.key)

@@ -116,7 +116,7 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 		Logging: Logging{slog.LevelDebug, true, true, "15:04"},
 		Stats:   Stats{StatsPrometheus, 10 * time.Second, "127.0.0.1:2003", "udp", "p", "127.0.0.1:9242", "/metrics", "n", "s", true, true, []string{"files-*"}},
 		Lanes:   Lanes{16, true, OpenAlways, PortRange{50000, 50127}, true, true, true, true, Links{[]string{"wg0"}, []string{"eth1", "wwan*"}, []string{"eth0.7"}}, NAT{200, 0}},
-		Traffic: Traffic{[]ClassRule{{Rule{Proto: ProtoTCP, Ports: PortRange{2049, 2049}, Groups: []string{"render"}}, qos.Bulk}}},
+		Traffic: Traffic{Classes: []ClassRule{{Rule{Proto: ProtoTCP, Ports: PortRange{2049, 2049}, Groups: []string{"render"}}, qos.Bulk}}},
 		Control: Control{"/run/x.sock"},
 		LocalAPI: LocalAPI{
 			Control: LocalSocket{Path: "/run/c.sock", Group: "ops"},

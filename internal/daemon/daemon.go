@@ -51,6 +51,8 @@ type parts struct {
 	mesh        *mesh.Mesh      // for the control goroutine only
 	heir        *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
 	dns         *dns.Server
+	leases      *leases
+	classes     classRules
 	hostNames   hostNames
 	gateways    gateways
 	lateSenders lateSenders
@@ -115,7 +117,8 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		InheritDSCP: cfg.Listen.DSCP.Inherit,
 	})
 	p.plane.SetCaps(cfg.Listen.RateCaps)
-	p.firewall.SetClasses(cfg.Traffic.Classes)
+	p.leases = newLeases()
+	p.followTraffic(&inForce{cfg: cfg, id: id})
 	p.fitMemory()
 	p.tables = bound.NewReporter(log.Logger, &p.plane.Overflows, &p.earlyAck.overflows, &p.control.inbox.overflows, p.firewall.Overflows(), p.dns.Overflows())
 	p.mesh, err = mesh.New(mesh.Options{
@@ -160,6 +163,8 @@ func (p *parts) notify(e plane.Event) (queued bool) {
 	case wire.ServiceGossip:
 		a := p.agent.Load()
 		return a == nil || a.Hear(m.Peer, m.Body)
+	case wire.ServiceLease:
+		return p.leases.hear(m)
 	case wire.ServiceNameQuery:
 		return offer(p.hostNames.queries, m)
 	case wire.ServiceNameReply:
@@ -182,6 +187,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 	go p.saveHistory(ctx)
 	go p.storeNames(ctx)
 	go p.weighNames(ctx)
+	group.Go(func() error { p.dealLeases(ctx); return nil })
 	group.Go(func() error { p.answerNames(ctx); return nil })
 	group.Go(func() error { p.control.outbox.Run(ctx); return nil })
 	for range min(p.control.helpers, nic.ParallelLookUps-1) {
@@ -197,6 +203,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 			case <-tick:
 				p.plane.Sweep(mono.Now())
 				p.firewall.Sweep(mono.Now())
+				p.classes.expire(p.firewall)
 				p.earlyAck.sweep(mono.Now())
 				p.dns.Sweep(mono.Now())
 				p.tables.Check(mono.Now())

@@ -193,7 +193,7 @@ func (s *settings) putInForce(ctx context.Context, next *inForce) error {
 			s.publishRoutes()
 			p.edge.carrier.SetRemotes(next.cfg)
 			p.plane.SetCaps(next.cfg.Listen.RateCaps)
-			p.firewall.SetClasses(next.cfg.Traffic.Classes)
+			p.followTraffic(next)
 		}
 	}); err != nil {
 		return err

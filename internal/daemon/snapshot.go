@@ -86,6 +86,7 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 	addMesh(s, stats)
 	carried := p.plane.Stats()
 	addPlane(s, carried)
+	s.SiteCaps = p.leases.describe()
 	s.Classes = describeClasses(b.settings.current.Load().cfg, &carried)
 	p.earlyAck.describe(s)
 	s.Trunks = describeTrunks(p.plane.Trunks(now))

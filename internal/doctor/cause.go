@@ -55,7 +55,7 @@ func (d *direction) cause() (api.Finding, bool) {
 	lossy = lossy && (loss >= notableLoss || !windowed)
 	switch {
 	case d.outbound && d.peer.FullCap > 0:
-		return warn("rate_cap", "raise it in listen.rate_caps, then run: laneway reload", "the rate cap of %s on the peer's range is full.", units.Rate(d.peer.FullCap))
+		return warn("rate_cap", "raise it in listen.rate_caps and run 'laneway reload', or in the trunks of the fleet's rules", "the rate cap of %s on what this host sends there is full.", units.Rate(d.peer.FullCap))
 	case d.from.SendLinkFull:
 		return warn("host_link", upgradeLink, "the link of %s is full%s.", d.from.name, d.from.link(true))
 	case d.to.ReceiveLinkFull:

@@ -8,26 +8,34 @@ import (
 )
 
 // classRules is traffic.classes, ready for use. Neighbouring rules of one class share a ruleSet, as their order does not matter.
-type classRules []classRun
+type classRules struct {
+	runs []classRun
+	// boosted covers the flows that are urgent at least.
+	boosted ruleSet
+}
 
 type classRun struct {
 	rules ruleSet
 	class qos.Class
 }
 
-// SetClasses puts the rules of traffic.classes in force. Open connections are judged again.
-func (f *Firewall) SetClasses(rules []config.ClassRule) {
-	if len(rules) == 0 && f.classes.Load() == nil {
+// SetClasses puts the rules of traffic.classes in force, with those for boosts. Open connections are judged again.
+func (f *Firewall) SetClasses(rules []config.ClassRule, boosts ...config.Rule) {
+	if len(rules)+len(boosts) == 0 && f.classes.Load() == nil {
 		return
 	}
-	var runs classRules
+	var runs []classRun
 	for i, r := range rules {
 		if i == 0 || r.Class != rules[i-1].Class {
 			runs = append(runs, classRun{class: r.Class})
 		}
 		runs[len(runs)-1].rules.add(r.Rule, nil)
 	}
-	f.classes.Store(&runs)
+	next := &classRules{runs: runs}
+	for _, r := range boosts {
+		next.boosted.add(r, nil)
+	}
+	f.classes.Store(next)
 }
 
 // Classed is the class of one flow, and what that was found from. Its zero value is that of a host which has never had a rule.
@@ -64,8 +72,15 @@ func (f *Firewall) ClassOfPeer(p *pki.Peer) qos.Class {
 	return rules.match(&conn{remote: p.Addrs[0]}, [2]uint16{}, PeerOf(p))
 }
 
-func (rules classRules) match(c *conn, ports [2]uint16, peer *Peer) qos.Class {
-	for _, run := range rules {
+func (rules *classRules) match(c *conn, ports [2]uint16, peer *Peer) qos.Class {
+	if rules.boosted.match(c, 0, peer, "") {
+		return max(qos.Urgent, rules.first(c, ports, peer))
+	}
+	return rules.first(c, ports, peer)
+}
+
+func (rules *classRules) first(c *conn, ports [2]uint16, peer *Peer) qos.Class {
+	for _, run := range rules.runs {
 		if run.rules.match(c, ports[0], peer, "") || run.rules.match(c, ports[1], peer, "") {
 			return run.class
 		}

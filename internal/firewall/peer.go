@@ -38,6 +38,9 @@ func PeerOf(c *pki.Peer) *Peer {
 	}
 }
 
+// Groups returns those of its certificate, which must not be changed.
+func (p *Peer) Groups() []string { return p.groups }
+
 // owns reports whether the peer may use addr, seen from a host with the given
 // overlay networks.
 func (p *Peer) owns(addr netip.Addr, overlay []netip.Prefix) bool {

@@ -38,6 +38,12 @@ func own(s *api.Status) []sample {
 	counter("packets", "Data packets carried.", s.Totals.RxPackets, rx)
 	counter("bytes", "Data bytes carried.", s.Totals.TxBytes, tx)
 	counter("bytes", "Data bytes carried.", s.Totals.RxBytes, rx)
+	for _, c := range s.SiteCaps {
+		from, to := label{"from", labelValue(c.From)}, label{"to", labelValue(c.To)}
+		gauge("site_cap_bits_per_second", "A cap that this host shares with its group.", c.Rate, from, to)
+		gauge("site_cap_allowed_bits_per_second", "This host's present part of it.", c.Allowed, from, to)
+		gauge("site_cap_used_bits_per_second", "What this host has lately sent under it.", c.Used, from, to)
+	}
 	for _, c := range s.Classes {
 		const help = "Inner bytes, by class. Those received are only of transfers."
 		counter("class_bytes", help, c.TxBytes, label{"class", c.Name}, tx)

@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/firewall"
+	"laneway/internal/lease"
 	"laneway/internal/mono"
 	"laneway/internal/offload"
 	"laneway/internal/packet"
@@ -85,6 +87,8 @@ func (o *Outbound) pushDatagram() {
 
 // SetCaps puts rate caps in force. A host that has never had one keeps a nil pointer, and so skips all this.
 func (p *Plane) SetCaps(wanted []config.RateCap) {
+	p.capsMu.Lock()
+	defer p.capsMu.Unlock()
 	var all caps
 	if old := p.caps.Load(); old != nil {
 		all = *old
@@ -95,8 +99,39 @@ func (p *Plane) SetCaps(wanted []config.RateCap) {
 	p.caps.Store(&all)
 }
 
-// capOn returns the cap on a path's first hop, or nil.
-func capOn(all caps, path *Path) *rateCap {
+// SetSiteCaps is SetCaps for those that the host shares with others, whose rates the caller sets. It returns what lease.Options.Limits does.
+func (p *Plane) SetSiteCaps(wanted []shape.Site, notify func()) (limits []lease.Limit) {
+	p.capsMu.Lock()
+	defer p.capsMu.Unlock()
+	all, sites := (*cmp.Or(p.caps.Load(), new(caps))).UpdateSites(wanted, notify)
+	p.caps.Store(&all)
+	for _, c := range sites {
+		limits = append(limits, siteLimit{c, p})
+	}
+	return limits
+}
+
+// siteLimit has what waits looked at again when its rate changes.
+type siteLimit struct {
+	*rateCap
+	plane *Plane
+}
+
+func (l siteLimit) SetRate(bits float64, now mono.Time) {
+	l.rateCap.SetRate(bits, now)
+	l.plane.cfg.Alarm(l.Due())
+}
+
+// capOn returns the cap at which t's packets wait on a path, or nil.
+func capOn(all caps, t *Tunnel, path *Path) *rateCap {
+	if c := all.SiteFor(t.filter.Groups()); c != nil {
+		return c
+	}
+	return rangeCapOn(all, path)
+}
+
+// rangeCapOn returns the cap on a path's first hop, or nil.
+func rangeCapOn(all caps, path *Path) *rateCap {
 	if path.Relay != nil {
 		path = relayOf(path).hop.route()
 	}
@@ -106,32 +141,50 @@ func capOn(all caps, path *Path) *rateCap {
 // FullCap returns the rate of the cap on t's path, in bits a second, if that is holding packets up. Otherwise it returns 0.
 func (t *Tunnel) FullCap(now mono.Time) float64 {
 	if c := t.rateCap(); c != nil && c.Full(now) {
-		return c.Rate
+		return c.Bits()
 	}
 	return 0
 }
 
-// CapDebt returns the rate of the cap on t's path, or 0, and how far ahead of that rate the host has sent.
+// CapDebt returns the rate of the cap on the range that t's path leads to, or 0, and how far ahead of that rate the host has sent.
 func (t Lanes) CapDebt(now mono.Time) (rate float64, debt time.Duration) {
-	if c := t.rateCap(); c != nil {
-		return c.Rate, c.Debt(now)
+	if all := t.plane.caps.Load(); all != nil {
+		if c := rangeCapOn(*all, t.route()); c != nil {
+			return c.Bits(), c.Debt(now)
+		}
 	}
 	return 0, 0
 }
 
 func (t *Tunnel) rateCap() *rateCap {
 	if all := t.plane.caps.Load(); all != nil {
-		return capOn(*all, t.route())
+		return capOn(*all, t, t.route())
 	}
 	return nil
 }
 
+func outerHeaders(path *Path) int {
+	if path.Addr.Addr().Is4() {
+		return packet.UDPHeaderLen + packet.IPv4HeaderLen
+	}
+	return packet.UDPHeaderLen + packet.IPv6HeaderLen
+}
+
+// chargeSite counts t's datagrams, unless that will be done for the relay's frames that carry them.
+func chargeSite(all caps, t *Tunnel, path *Path, bytes, datagrams int, now mono.Time) {
+	c := all.SiteFor(t.filter.Groups())
+	if c == nil || path.Relay != nil && c == all.SiteFor(relayOf(path).hop.filter.Groups()) {
+		return
+	}
+	c.Charge(bytes+datagrams*outerHeaders(path), now)
+	if other := rangeCapOn(all, path); other != nil {
+		c.Under(other.Bits())
+	}
+}
+
 // charge counts GSO batches as IP packets.
 func charge(all caps, path *Path, gsos []GSOBatch, now mono.Time) {
-	c, headers := capOn(all, path), packet.UDPHeaderLen+packet.IPv6HeaderLen
-	if path.Addr.Addr().Is4() {
-		headers = packet.UDPHeaderLen + packet.IPv4HeaderLen
-	}
+	c, headers := rangeCapOn(all, path), outerHeaders(path)
 	for _, t := range gsos {
 		if c != nil && t.Segment > 0 {
 			c.Charge(len(t.Data)+headers*((len(t.Data)+t.Segment-1)/t.Segment), now)
@@ -153,9 +206,9 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 	var c *rateCap
 	t := f.tunnel
 	if t != nil && !t.removed.Load() {
-		c = capOn(all, f.leg.dataPath())
+		c = capOn(all, t, f.leg.dataPath())
 	} else if t = o.route(q, f, it, key, raw, now); t != nil {
-		c = capOn(all, t.route())
+		c = capOn(all, t, t.route())
 	} else {
 		return true
 	}
@@ -181,7 +234,7 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 	batch := capped{backlog: f.backlog, peer: t.addrs[0], class: f.classed.Class, queue: q, stale: mono.Never}
 	if it.Info.FirstFragment || it.Info.LaterFragment {
 		batch.packets, batch.fragments = [][]byte{slices.Clone(raw)}, true
-		o.datagram = cappedDatagram{batch, f, it.Info.FragID, int(c.Rate/8*shape.Grace.Seconds()) - len(raw), now}
+		o.datagram = cappedDatagram{batch, f, it.Info.FragID, int(c.Bits()/8*shape.Grace.Seconds()) - len(raw), now}
 		return true
 	}
 	if len(it.Data) <= c.Quantum() || it.Segments() == 1 {
@@ -207,7 +260,7 @@ func (w *writer) holdsFrames(all caps, r *Relay, channel uint8, frames [][]byte,
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.via.Store(r)
-	c := capOn(all, r.hop.route())
+	c := capOn(all, r.hop, r.hop.route())
 	q.backlogs = append(q.backlogs, make([]*backlog, max(0, int(channel)+1-len(q.backlogs)))...)
 	if size := sizeOf(frames); c != nil && w.capping.Passes(q.backlogs[channel], c, size, now) {
 		w.capping.Use(size)

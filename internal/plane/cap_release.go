@@ -73,7 +73,7 @@ func (o *Outbound) sendCappedFrame(batch capped, now mono.Time) {
 	if len(batch.packets) == 0 {
 		return
 	}
-	if via := batch.relay.via.Load(); now < batch.stale && batch.backlog.Leave(capOn(*o.plane.caps.Load(), via.hop.route()), len(batch.packets[0]), now) {
+	if via := batch.relay.via.Load(); now < batch.stale && batch.backlog.Leave(capOn(*o.plane.caps.Load(), via.hop, via.hop.route()), len(batch.packets[0]), now) {
 		o.frame(via, batch.channel, batch.packets, now)
 	} else {
 		o.plane.dropCapped(len(batch.packets))

@@ -243,7 +243,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 			it = o.review(it, f, &key, t, now)
 		}
 	}
-	if o.releasing != nil && !o.releasing.Leave(capOn(*caps, f.leg.dataPath()), len(it.Data), now) {
+	if o.releasing != nil && !o.releasing.Leave(capOn(*caps, f.tunnel, f.leg.dataPath()), len(it.Data), now) {
 		o.plane.dropCapped(it.Segments())
 		return
 	}

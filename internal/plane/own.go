@@ -113,7 +113,7 @@ func (p *Plane) SendRaw(path Path, datagram []byte, now mono.Time) {
 func (o *Outbound) answer(t *Tunnel, b []byte, now mono.Time) {
 	p := o.plane
 	if all := p.caps.Load(); all != nil {
-		if c := capOn(*all, t.route()); c != nil && c.Debt(now) >= shape.Grace {
+		if c := rangeCapOn(*all, t.route()); c != nil && c.Debt(now) >= shape.Grace {
 			p.dropCapped(1)
 			return
 		}

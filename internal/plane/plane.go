@@ -115,6 +115,7 @@ type Plane struct {
 	routes     atomic.Pointer[route.Table]
 	guard      *order.Guard
 	frameGuard *order.Guard
+	capsMu     sync.Mutex // held to replace caps
 	flowCounts flowcount.Samples
 	caps       atomic.Pointer[caps]
 	recent     recent.Log

@@ -178,6 +178,9 @@ func (w *writer) write(c *sendBatch, now mono.Time) {
 
 // emit sends count datagrams of s now, by their path's relay if it has one.
 func (w *writer) emit(s *sender, path *Path, sealed *seal.Batch, count int, now mono.Time) {
+	if caps := w.plane.caps.Load(); caps != nil {
+		chargeSite(*caps, s.lane.tunnel, path, len(sealed.Data), count, now)
+	}
 	if path.Relay != nil {
 		w.inner = sealed.Datagrams(w.inner[:0])
 		inner := w.inner

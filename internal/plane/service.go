@@ -12,8 +12,9 @@ type ServiceMessage struct {
 	Peer    netip.Addr
 	Service wire.Service
 	Body    []byte
-	// Addrs has all of the sender's, in a message that has arrived.
-	Addrs []netip.Addr
+	// Addrs and Groups have all of the sender's, in a message that has arrived.
+	Addrs  []netip.Addr
+	Groups []string
 }
 
 // ServiceMessage returns what a peer gave to SendService, if e is that.
@@ -21,7 +22,7 @@ func (e Event) ServiceMessage() (m ServiceMessage, ok bool) {
 	if e.Kind != EventLaneControl || len(e.Body) == 0 || wire.Service(e.Body[0]) < wire.ServiceGossip {
 		return m, false
 	}
-	return ServiceMessage{e.Tunnel.addrs[0], wire.Service(e.Body[0]), e.Body[1:], e.Tunnel.addrs}, true
+	return ServiceMessage{e.Tunnel.addrs[0], wire.Service(e.Body[0]), e.Body[1:], e.Tunnel.addrs, e.Tunnel.filter.Groups()}, true
 }
 
 // SendService sends a message, unless its peer runs Nebula. It reports whether there is a tunnel.

@@ -24,9 +24,10 @@ const (
 	Grace = 50 * time.Millisecond
 )
 
-// Cap limits what is sent to some underlay ranges. Batches of type B wait in its Queue.
+// Cap limits what is sent to some underlay ranges, or else to a Site. Batches of type B wait in its Queue.
 type Cap[B any] struct {
-	config.RateCap
+	ranges config.RateCap
+	site   Site
 	*Queue[B]
 	// releasing is held from taking a batch out of the Queue until it has its place in its flow's order.
 	releasing sync.Mutex
@@ -37,13 +38,19 @@ type Cap[B any] struct {
 // Caps is the caps that are in force.
 type Caps[B any] []*Cap[B]
 
-// Update returns the caps for a new configuration. One that is unchanged keeps its queue.
+// Update returns the caps for new ranges. One that is unchanged keeps its queue.
 func (all Caps[B]) Update(wanted []config.RateCap) (next Caps[B]) {
 	for _, w := range wanted {
-		if i := slices.IndexFunc(all, func(c *Cap[B]) bool { return c.Rate == w.Rate && slices.Equal(c.Ranges, w.Ranges) }); i >= 0 {
+		if i := slices.IndexFunc(all, func(c *Cap[B]) bool { return c.ranges.Rate == w.Rate && slices.Equal(c.ranges.Ranges, w.Ranges) }); i >= 0 {
 			next = append(next, all[i])
 		} else {
-			next = append(next, &Cap[B]{RateCap: w, Queue: New[B](w.Rate)})
+			next = append(next, &Cap[B]{ranges: w, Queue: New[B](w.Rate)})
+		}
+	}
+	for _, c := range all {
+		if c.isSite() {
+			c.forgetCeiling()
+			next = append(next, c)
 		}
 	}
 	return next
@@ -53,7 +60,7 @@ func (all Caps[B]) Update(wanted []config.RateCap) (next Caps[B]) {
 func (all Caps[B]) For(to netip.Addr) (found *Cap[B]) {
 	to, bits := to.WithZone(""), -1
 	for _, c := range all {
-		for _, r := range c.Ranges {
+		for _, r := range c.ranges.Ranges {
 			if r.Bits() > bits && r.Contains(to) {
 				found, bits = c, r.Bits()
 			}

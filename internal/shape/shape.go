@@ -6,6 +6,7 @@ package shape
 import (
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"laneway/internal/mono"
@@ -31,10 +32,13 @@ const (
 
 // Queue is one cap. It holds batches of type B, and any thread may use it.
 type Queue[B any] struct {
-	rate float64 // bytes a second
-	room int
+	// bits is the rate in bits a second, for readers with no lock.
+	bits atomic.Int64
 
-	mu sync.Mutex
+	mu     sync.Mutex
+	rate   float64 // bytes a second
+	room   int
+	demand demand
 	// free is when all that has been charged will have passed.
 	free mono.Time
 	// paced is the same for what has left the queue, which may be charged only later.
@@ -81,12 +85,21 @@ type batch[B any] struct {
 
 // New returns a Queue for a rate in bits a second.
 func New[B any](bits float64) *Queue[B] {
-	rate := bits / 8
-	return &Queue[B]{rate: rate, room: int(min(max(rate*roomTime.Seconds(), minRoom), maxRoom)), peers: map[netip.Addr]*peer[B]{}}
+	q := &Queue[B]{peers: map[netip.Addr]*peer[B]{}}
+	q.setRate(bits)
+	return q
 }
 
+func (q *Queue[B]) setRate(bits float64) {
+	q.rate, q.room = bits/8, int(min(max(bits/8*roomTime.Seconds(), minRoom), maxRoom))
+	q.bits.Store(int64(bits))
+}
+
+// Bits returns the rate, in bits a second.
+func (q *Queue[B]) Bits() float64 { return float64(q.bits.Load()) }
+
 // Quantum returns the bytes that a batch should not exceed, unless it is one packet.
-func (q *Queue[B]) Quantum() int { return int(q.rate * quantum.Seconds()) }
+func (q *Queue[B]) Quantum() int { return int(q.Bits() / 8 * quantum.Seconds()) }
 
 // Push adds a batch of size bytes for a peer, and returns when Pop is due. It returns
 // mono.Never, and keeps nothing, if the queue is out of room and the peer and f have their shares of it.
@@ -118,6 +131,9 @@ func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], class qos.Class, value B, siz
 	}
 	f.batches = append(f.batches, batch[B]{value, size, now, stale})
 	q.hold(f, size+batchOverhead)
+	if q.due().Sub(now) > target {
+		q.demand.noteWait(class, now)
+	}
 	return max(q.due(), now)
 }
 
@@ -159,8 +175,9 @@ func (q *Queue[B]) Pop(now mono.Time, signal func(B) (rest B, dropped int)) B {
 	long, dropped := now.Sub(b.arrived) > target, 0
 	if long {
 		q.full = now.Add(time.Second)
+		q.demand.noteWait(f.class, now)
 	}
-	if f.codel.signal(long && len(f.batches) > 1, now) {
+	if f.codel.signal(long && len(f.batches) > 1 && q.demand.signals(now.Sub(b.arrived), now), now) {
 		b.value, dropped = signal(b.value)
 	}
 	if now >= b.stale { // or a long backlog would go stale faster than its turns come
@@ -218,6 +235,7 @@ func (q *Queue[B]) Charge(bytes int, now mono.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.advance(&q.free, bytes, now)
+	q.demand.Bytes += bytes
 }
 
 // Pace counts bytes that have left or passed the queue. It keeps the queue to its rate while they are held up on their way to Charge.

@@ -153,6 +153,7 @@ func (h *Host) Reload() {
 	h.Do(func(m *mesh.Mesh, now mono.Time) {
 		h.proc.plane.SetCaps(cfg.Listen.RateCaps)
 		h.proc.filter.SetClasses(cfg.Traffic.Classes)
+		h.proc.leases.reload(h.proc, &cfg, pkitest.Identity(h.Material))
 		if err := m.Reload(&cfg, pkitest.Identity(h.Material), now); err != nil {
 			panic(fmt.Sprintf("reloading %s: %v", h.Name, err))
 		}

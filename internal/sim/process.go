@@ -33,6 +33,7 @@ type process struct {
 	filter   *firewall.Firewall
 	plane    *plane.Plane
 	mesh     *mesh.Mesh
+	leases   leases
 	ingress  *plane.Ingress
 	outbound *plane.Outbound
 	inbound  *plane.Inbound
@@ -100,6 +101,7 @@ func startProcess(h *Host) (*process, error) {
 			w.After(h.JobTime, func() { p.run(func(now mono.Time) { job()(now) }) })
 		},
 	}, p.Now())
+	p.leases.reload(p, &cfg, id)
 	if err == nil && h.closes != nil {
 		err = p.mesh.CloseLost(h.closes, p.Now())
 	}
@@ -118,7 +120,9 @@ func (p *process) run(step func(mono.Time)) {
 	now := p.Now()
 	step(now)
 	for i := 0; i < len(p.events); i++ {
-		p.mesh.Handle(p.events[i], now)
+		if !p.leases.handle(p.events[i], now) {
+			p.mesh.Handle(p.events[i], now)
+		}
 	}
 	clear(p.events)
 	p.events = p.events[:0]

@@ -14,6 +14,8 @@ const (
 	ServiceNameReply
 	// ServiceLostLANs is followed by the Networks that a gateway has lost its link to.
 	ServiceLostLANs
+	// ServiceLease deals a cap that many hosts share. Package lease reads the bytes after it.
+	ServiceLease
 )
 
 // MaxNameLen is the longest name that DNS has room for.

@@ -29,7 +29,7 @@ present directory if it has a ca.key, or else ` + systemDir + `.`,
 	}
 	cmd.PersistentFlags().String("dir", "", "the network's directory")
 	cmd.PersistentFlags().Bool("json", false, "print JSON")
-	cmd.AddCommand(serveCommand(), tokenCommand(), statusCommand(), revokeCommand(), policyCommand(), groupsCommand(),
+	cmd.AddCommand(serveCommand(), tokenCommand(), statusCommand(), revokeCommand(), policyCommand(), groupsCommand(), boostCommand(),
 		logCommand(), reportCommand(), rotateCommand(), trustCommand(), backupCommand(), exportCommand())
 	return cmd
 }

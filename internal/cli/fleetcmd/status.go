@@ -67,6 +67,7 @@ func (o *statusOptions) run(f *fleet, _ []string) error {
 		err = f.table(hostRows(s.Hosts))
 		f.say("")
 		f.say("%s", summary)
+		f.listBoosts(s.Hosts)
 		f.listSettings(s.Hosts, max(examples, maxNamed))
 		f.listProblems(s, examples)
 	}

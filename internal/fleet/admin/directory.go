@@ -74,6 +74,10 @@ firewall:
 settings:
 #  tun: {mtu: 1400}
 
+# Caps on what all the hosts of one group together send to those of another.
+trunks:
+#  - {from: site-a, to: site-b, rate: 9 Gbit/s}
+
 # Rules and settings for the hosts of one group alone.
 groups:
 #  files:

@@ -46,16 +46,19 @@ type Change struct {
 // The parts of the rules that are not settings.
 const (
 	firewallPart = "firewall rules"
+	trunksPart   = "caps in trunks"
 	networkPart  = "lighthouses, relays or other parts that all hosts share"
 )
 
 // IsSetting reports whether What is a key.
-func (c Change) IsSetting() bool { return c.What != firewallPart && c.What != networkPart }
+func (c Change) IsSetting() bool {
+	return !slices.Contains([]string{firewallPart, trunksPart, networkPart}, c.What)
+}
 
 // changesFor compares two sets of rules for a host with some groups.
 func changesFor(old, next *policy.Rules, groups []string) (changes []Change) {
 	rest := func(r policy.Rules) policy.Rules {
-		r.Text, r.Changed, r.Firewall, r.Settings = "", time.Time{}, nil, nil
+		r.Text, r.Changed, r.Firewall, r.Settings, r.Trunks = "", time.Time{}, nil, nil, nil
 		return r
 	}
 	if !reflect.DeepEqual(rest(*old), rest(*next)) {
@@ -63,6 +66,9 @@ func changesFor(old, next *policy.Rules, groups []string) (changes []Change) {
 	}
 	if !reflect.DeepEqual(old.For(groups), next.For(groups)) {
 		changes = append(changes, Change{What: firewallPart})
+	}
+	if !reflect.DeepEqual(old.CapsOn(groups), next.CapsOn(groups)) {
+		changes = append(changes, Change{What: trunksPart})
 	}
 	from, to := old.SettingsFor(groups), next.SettingsFor(groups)
 	both := maps.Clone(from)

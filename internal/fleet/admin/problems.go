@@ -82,6 +82,9 @@ func (c *census) hostProblems(h HostStatus, row *store.Host) (found problems) {
 	case !h.Ephemeral:
 		found.add("offline", warning, "start it, or check that it can reach the authority by TCP", "It was last heard from %s ago.", units.Span(time.Since(h.LastSeen)))
 	}
+	if !h.Joined && !h.Online && c.rules.IsCapped(h.Groups) {
+		found.add("not_capped", warning, "run Laneway there and join it, or limit it at the router", "A cap in trunks is for its group, but a Nebula cannot obey one, and nor can a host that has not joined.")
+	}
 	if left := h.Expires.Sub(c.now); (!h.Joined && !h.Online || row.MayNotFollow(c.reports[row.ID])) && left < expiryNotice {
 		found.add("certificate", severityOf(left), "laneway fleet export "+h.Address.String(), "Its certificate %s.", expiry(left))
 	} else if h.Joined && !h.Online && !h.Ephemeral && left < min(expiryNotice, row.Membership.Lifetime/4) {

@@ -161,7 +161,7 @@ func resolve(tx *store.Tx, s *config.SharedRules) (*policy.Rules, error) {
 	if err != nil {
 		return nil, err
 	}
-	rules := &policy.Rules{Cipher: s.Cipher}
+	rules := &policy.Rules{Cipher: s.Cipher, Trunks: s.Trunks}
 	for _, name := range slices.Sorted(maps.Keys(s.Lighthouses)) {
 		l, err := resolveLighthouse(tx, trust, name, s.Lighthouses[name])
 		if err == nil && rules.IsLighthouse(l.Addr) {
@@ -273,6 +273,9 @@ func unknownGroups(tx *store.Tx, rules *policy.Rules) (warnings []string, err er
 		for _, r := range slices.Concat(set.Inbound, set.Outbound) {
 			named = append(named, r.Groups...)
 		}
+	}
+	for _, c := range rules.Trunks {
+		named = append(named, c.From, c.To)
 	}
 	for _, set := range rules.Settings {
 		named = append(named, set.Group)

@@ -45,6 +45,8 @@ type HostStatus struct {
 	Lighthouse bool               `json:"lighthouse"`
 	Revoked    bool               `json:"revoked"`
 	Problems   []protocol.Problem `json:"problems"`
+	// BoostedUntil is when its boost ends, if it has one.
+	BoostedUntil time.Time `json:"boosted_until,omitzero"`
 	// Settings is absent if the shared rules have none for it. Its State may also be SettingsPending or SettingsNotApplied.
 	Settings *protocol.Settings `json:"settings,omitempty"`
 }
@@ -58,6 +60,7 @@ type census struct {
 	absent      []string // see store.Tx.AbsentKeepers
 	trust       *store.Trust
 	rules       *policy.Rules
+	boosts      store.Boosts
 	authorities []*store.Authority
 	hosts       []*store.Host
 	reports     map[string]*store.Report
@@ -70,6 +73,9 @@ func (c *census) read(tx *store.Tx) (err error) {
 		return err
 	}
 	if c.rules, err = tx.Rules(); err != nil {
+		return err
+	}
+	if c.boosts, err = tx.Boosts(); err != nil {
 		return err
 	}
 	if c.serial, err = tx.Serial(); err != nil {
@@ -146,6 +152,9 @@ func (c *census) describe(h *store.Host) HostStatus {
 		Name: h.Current.Name, Address: h.Current.Addrs[0], Expires: h.Current.NotAfter, Groups: append([]string{}, h.Current.Groups...),
 		Joined: h.Membership != nil, Ephemeral: h.Ephemeral(), Lighthouse: slices.ContainsFunc(h.Current.Addrs, c.rules.IsLighthouse),
 		Revoked: h.ShutOut(), Problems: []protocol.Problem{},
+	}
+	if until := c.boosts[s.Name].Until; until.After(c.now) {
+		s.BoostedUntil = until
 	}
 	r := c.reports[h.ID]
 	s.Settings = settingsOf(c.rules, h, r)

@@ -72,6 +72,7 @@ type authority struct {
 	rollCallEnds time.Time
 	// servingSince is when, by Options.Now, hosts last could not have had their renewals.
 	servingSince time.Time
+	headcount    headcount
 }
 
 // Serve answers hosts on a TCP listener until ctx ends.

@@ -57,6 +57,14 @@ func (a *authority) publish(tx *store.Tx, last *edition, authorities []config.Ho
 	if err != nil {
 		return nil, err
 	}
+	if wanted.Sharing, err = a.sharing(tx, &wanted.Rules); err != nil {
+		return nil, err
+	}
+	boosts, err := tx.Boosts()
+	if err != nil {
+		return nil, err
+	}
+	wanted.Boosts = boosts.InForce(a.Now())
 	wanted.SignDirections(a.Keys.Signing)
 	signed, err := a.sign(tx, wanted, inForce)
 	if err != nil {

@@ -36,6 +36,7 @@ func (s *Signed) Apply(own *config.Config, m pki.Material) (*config.Config, pki.
 		}
 	}
 	s.Rules.addRoles(&cfg, addrs)
+	s.addTraffic(&cfg)
 	if cfg.Fleet.SharedRules {
 		shared := s.Rules.For(groups)
 		cfg.Firewall.Inbound = slices.Concat(cfg.Firewall.Inbound, shared.Inbound)

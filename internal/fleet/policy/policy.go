@@ -38,6 +38,8 @@ type Policy struct {
 	// EphemeralGrants are by key, in hex, since such a host's name and address go to others. Only an authority reads them, to tell a
 	// change of groups that it has lost from a revocation. Hosts need none, as all such a host's certificates are on record.
 	EphemeralGrants map[string]Grant `json:"ephemeral_grants,omitempty"`
+	Sharing         Sharing          `json:"sharing,omitzero"`
+	Boosts          []config.Boost   `json:"boosts,omitempty"`
 	// Directions is what OpenDirections reads. A policy from 0.2.0 has none.
 	Directions []byte `json:"directions,omitempty"`
 	// LighthouseDirections take their place at each lighthouse that has a grant.
@@ -66,7 +68,8 @@ type Rules struct {
 	TCP      []Lighthouse `json:"tcp,omitempty"`
 	Firewall []GroupRules `json:"firewall"`
 	// Settings has those for all hosts first.
-	Settings []GroupSettings `json:"settings,omitempty"`
+	Settings []GroupSettings  `json:"settings,omitempty"`
+	Trunks   []config.SiteCap `json:"trunks,omitempty"`
 }
 
 // IsLighthouse reports whether the rules make a lighthouse of the host at an overlay address.

@@ -19,6 +19,7 @@ type section struct {
 // sections are those that this program applies.
 var sections = []section{
 	{SectionSettings, func(r *Rules, groups []string) bool { return len(r.SettingsFor(groups)) > 0 }},
+	{SectionTrunks, (*Rules).IsCapped},
 }
 
 // KnownSections returns what a host reports.

@@ -148,6 +148,8 @@ func (tx *Tx) Merge(r Row, now time.Time) error {
 		return decodeTo[*policy.Rules](r, tx.MergeRules)
 	case r.ID == previousID:
 		return decodeTo(r, tx.MergePreviousRules)
+	case r.ID == boostsID:
+		return decodeTo(r, func(b Boosts) error { return tx.MergeBoosts(b, now) })
 	case r.ID == blocklistID:
 		return decodeTo(r, tx.Block)
 	case r.ID == lapsesID:

@@ -1,0 +1,168 @@
+package lease
+
+import (
+	"cmp"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/qos"
+)
+
+const (
+	// A pool is counted at most every countGap.
+	countGap = 50 * time.Millisecond
+	// The reserve of a full pool is left for hosts that have just begun to send.
+	reserve = 0.01
+	// Of what nobody wants, a part is spread ahead of need. The rest is for whoever asks first, who then need not wait for others' leases to end.
+	spread = 0.25
+	// maxLeases bounds those that a host has not confirmed, and maxBorrowers the hosts.
+	maxLeases, maxBorrowers = 16, 1 << 16
+)
+
+// pool is what a dealer has of one cap.
+type pool struct {
+	terms
+	run uint32
+	// Of the time before began it knows nothing.
+	began     mono.Time
+	borrowers map[netip.Addr]*borrower
+
+	// These are as of counted. All of size lasts as long as any lease that is made before the next count.
+	counted mono.Time
+	size    float64
+	// level is the most of what it wants that a host gets, for each unit of weight. What is left then goes to the hosts in mix, who
+	// wait, with extra for each unit of weight. If none does, all get a bonus for each unit of claim.
+	level, extra, bonus float64
+	mix                 qos.Mix
+	// leased is the sum of the borrowers' held.
+	leased float64
+}
+
+// borrower is a host, as its dealer knows it.
+type borrower struct {
+	heard mono.Time
+	loan  term
+	wants float64
+	waits bool
+	class qos.Class
+	// leases has those that it may be using, and held is the most of them when they were last looked at.
+	leases []term
+	held   float64
+}
+
+func newPool(run uint32, began mono.Time) *pool {
+	return &pool{run: run, began: began, borrowers: map[netip.Addr]*borrower{}}
+}
+
+// answer takes a request.
+func (p *pool) answer(from netip.Addr, r request, send func(grant), now mono.Time) {
+	b := p.borrowers[from]
+	if b == nil && len(p.borrowers) < maxBorrowers {
+		b = new(borrower)
+		p.borrowers[from], p.size = b, max(0, p.size-p.reclaimed(now))
+	}
+	if b == nil || r.Class >= qos.Count {
+		return
+	}
+	began := r.Waits && !b.waits
+	b.heard, b.wants, b.waits, b.class = now, float64(r.Wants), r.Waits, r.Class
+	if r.Holds.Run == p.run && r.Holds.At <= now {
+		b.leases = slices.DeleteFunc(b.leases, func(t term) bool { return t.until < endOfLease(r.Holds.At) })
+		if loan := (term{min(float64(r.Lends), p.share()), min(r.Holds.At.Add(r.For), now.Add(loanTerm)).Add(-margin)}); loan.rate > 0 && loan.until > b.loan.until {
+			b.loan = loan
+		}
+	}
+	// The first host to wait is given all that is spare at once.
+	if now.Sub(p.counted) >= countGap || began && p.bonus > 0 {
+		p.count(now)
+	}
+	if p.settle(b, now); len(b.leases) == maxLeases {
+		return
+	}
+	rate := uint64(max(0, min(p.due(b), p.size-p.leased+b.held)))
+	b.leases = append(b.leases, term{float64(rate), endOfLease(now)})
+	p.settle(b, now)
+	send(grant{Cap: p.id, Sent: r.Sent, Made: stamp{p.run, now}, Rate: rate})
+}
+
+func endOfLease(made mono.Time) mono.Time { return made.Add(leaseTerm + margin) }
+
+// settle brings what b holds up to date.
+func (p *pool) settle(b *borrower, now mono.Time) {
+	b.leases = slices.DeleteFunc(b.leases, func(t term) bool { return t.until <= now })
+	held := highest(b.leases, now)
+	p.leased, b.held = p.leased+held-b.held, held
+}
+
+// reclaimed returns what the dealer has of each host that it has not heard. A host may have heard an earlier run.
+func (p *pool) reclaimed(now mono.Time) float64 {
+	if now.Sub(p.began) < Absence+absenceMargin {
+		return 0
+	}
+	return (1 - lasting) * p.share() / float64(p.dealers)
+}
+
+// count finds the pool's size, and how to deal it.
+func (p *pool) count(now mono.Time) {
+	p.counted, p.size, p.leased, p.mix = now, 0, 0, qos.Mix{}
+	var asking []*borrower
+	for addr, b := range p.borrowers {
+		if now.Sub(b.heard) >= Absence+absenceMargin {
+			delete(p.borrowers, addr)
+			continue
+		}
+		b.held = 0
+		p.settle(b, now)
+		p.size += min(b.loan.at(endOfLease(now.Add(countGap))), p.share())
+		if now.Sub(b.heard) < leaseTerm {
+			asking = append(asking, b)
+		}
+		if now.Sub(b.heard) < leaseTerm && b.waits {
+			p.mix.Add(b.class, 1)
+		}
+	}
+	p.size += p.reclaimed(now) * float64(max(0, p.hosts-len(p.borrowers)))
+	if now < endOfLease(p.began) { // an earlier run's leases may rest on the same loans
+		p.size = 0
+	}
+	p.fill(asking)
+}
+
+// fill gives each host what it wants or else its weight's worth, whichever is less.
+func (p *pool) fill(asking []*borrower) {
+	need := func(b *borrower) float64 { return b.wants / p.mix.Weight(b.class) }
+	slices.SortFunc(asking, func(a, b *borrower) int { return cmp.Compare(need(a), need(b)) })
+	var weight, claims float64
+	for _, b := range asking {
+		weight += p.mix.Weight(b.class)
+	}
+	left := (1 - reserve) * p.size
+	p.level, p.bonus, p.extra = math.Inf(1), 0, 0
+	for _, b := range asking {
+		if need(b) >= left/weight {
+			p.level = left / weight
+			return
+		}
+		left, weight, claims = left-b.wants, weight-p.mix.Weight(b.class), claims+p.claim(b)
+	}
+	if top := p.mix.Top(); top == qos.Unmatched {
+		p.bonus = spread * left / max(claims, 1)
+	} else {
+		p.extra = left / p.mix.Parts(top) / p.mix.Weight(top)
+	}
+}
+
+// claim is a host's part in what nobody wants, while none waits.
+func (p *pool) claim(b *borrower) float64 { return b.wants + p.share()/float64(p.dealers) }
+
+func (p *pool) due(b *borrower) float64 {
+	weight := p.mix.Weight(b.class)
+	rate := min(b.wants, p.level*weight) + p.bonus*p.claim(b)
+	if b.waits {
+		rate += p.extra * weight
+	}
+	return rate
+}
