@@ -229,7 +229,7 @@ func (p *parts) resolve(name string) {
 
 func (p *parts) tunnelEnded(last mesh.PeerStatus, now mono.Time) {
 	p.lateSenders.add(last, now)
-	if o := p.observer.Load(); o != nil {
+	if o := p.observer.Load(); o != nil && hasCarriedData(last) {
 		o.End(observedPeer(last, now), time.Now())
 	}
 	if p.exporter != nil {

@@ -46,7 +46,8 @@ func (b *backend) observe(ctx context.Context, sender *summary.Sender) {
 		stats, now := p.plane.Stats(), time.Now()
 		before, span := bytes, now.Sub(looked)
 		bytes, looked = stats.TxBytes+stats.RxBytes, now
-		mayBeBusy := busy || doctor.IsTransfer(8*float64(bytes-min(before, bytes))/span.Seconds(), 0)
+		recent := bytes - min(before, bytes)
+		mayBeBusy := busy || doctor.IsTransfer(8*float64(recent)/span.Seconds(), 0)
 		o := p.observer.Load()
 		if o == nil {
 			o, read = observe.New(&sender.Draft), time.Time{}
@@ -54,7 +55,7 @@ func (b *backend) observe(ctx context.Context, sender *summary.Sender) {
 		}
 		if !mayBeBusy && now.Sub(read) < lightGap {
 			o.Idle(now)
-		} else if reading, err := b.read(ctx); err == nil { // or the daemon is stopping
+		} else if reading, err := b.read(ctx, recent); err == nil { // or the daemon is stopping
 			busy, read = o.Take(reading), now
 		}
 		if busy {
@@ -65,13 +66,13 @@ func (b *backend) observe(ctx context.Context, sender *summary.Sender) {
 }
 
 // read asks the kernel nothing, and so costs far less than a snapshot.
-func (b *backend) read(ctx context.Context) (*observe.Reading, error) {
+func (b *backend) read(ctx context.Context, recent uint64) (*observe.Reading, error) {
 	p, cfg := b.parts, b.settings.current.Load().cfg
 	var unread []*pki.Peer
 	if err := p.control.call(ctx, func(mono.Time) { unread = p.mesh.Certificates() }); err != nil {
 		return nil, err
 	}
-	r := &observe.Reading{Peers: make([]observe.Peer, 0, len(unread))}
+	r := &observe.Reading{Recent: recent}
 	var some []mesh.PeerStatus
 	for certs := range slices.Chunk(unread, peersPerTurn) {
 		var now mono.Time
@@ -79,13 +80,18 @@ func (b *backend) read(ctx context.Context) (*observe.Reading, error) {
 			return nil, err
 		}
 		for _, peer := range some {
-			r.Peers = append(r.Peers, observedPeer(peer, now))
+			if hasCarriedData(peer) {
+				r.Peers = append(r.Peers, observedPeer(peer, now))
+			}
 		}
 	}
 	r.Host = api.Host{Time: time.Now(), Load: p.edge.gauge.Load(), MTU: cfg.Tun.MTU}
 	r.Trunks = describeTrunks(p.plane.Trunks(mono.Now()))
 	return r, nil
 }
+
+// hasCarriedData spares a lighthouse all its peers.
+func hasCarriedData(p mesh.PeerStatus) bool { return p.Activity.TxPackets+p.Activity.RxPackets > 0 }
 
 func observedPeer(p mesh.PeerStatus, read mono.Time) observe.Peer {
 	peer := observe.Peer{Peer: describePeer(p, read, time.Now().Add(read.Sub(mono.Now())))}

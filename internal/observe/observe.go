@@ -21,6 +21,8 @@ type Reading struct {
 	Host   api.Host
 	Peers  []Peer
 	Trunks []api.Trunk
+	// Recent is the bytes of all peers since the last call of Take or Idle. A peer's others are older.
+	Recent uint64
 }
 
 // Peer is one in a Reading.
@@ -36,7 +38,9 @@ type Observer struct {
 
 	mu sync.Mutex
 	// read is when the last reading was taken, or was found needless. It is zero until the first.
-	read    time.Time
+	read time.Time
+	// taken is when the last was taken.
+	taken   time.Time
 	tunnels map[uint32]*tunnel // by local index
 }
 
@@ -85,11 +89,11 @@ func (o *Observer) Take(r *Reading) (busy bool) {
 			delete(o.tunnels, index)
 		}
 	}
-	o.read = now
+	o.read, o.taken = now, now
 	return busy
 }
 
-// End counts the rest of what a tunnel carried. It must be told of every one.
+// End counts the rest of what a tunnel carried. It must be told of every one that has been in a reading.
 func (o *Observer) End(p Peer, now time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -122,7 +126,8 @@ func (o *Observer) count(r *Reading, p *Peer) (busy bool) {
 	span := now.Sub(o.read)
 	for i, transferring := range []*bool{&t.txTransferring, &t.rxTransferring} {
 		row := &rows[i]
-		rate, packetRate := 8*float64(row.Bytes)/span.Seconds(), float64(row.Packets)/span.Seconds()
+		recent := min(1, float64(r.Recent)/float64(max(row.Bytes, 1)))
+		rate, packetRate := 8*recent*float64(row.Bytes)/span.Seconds(), recent*float64(row.Packets)/span.Seconds()
 		switch stalled := *transferring && p.Silent; {
 		case doctor.IsTransfer(rate, packetRate):
 			row.Limits[summary.LimitOf(doctor.Limit(r.Host, p.Peer, row.Outbound, rate, packetRate))] = span
@@ -142,7 +147,7 @@ func (o *Observer) add(p *Peer, row *summary.Row, now time.Time) {
 		return
 	}
 	kind := summary.Kind{Groups: strings.Join(p.Certificate.Groups, "\n"), Network: summary.NetworkOf(p.Base.Remote.Addr())}
-	o.draft.Add(kind, row, o.read, now)
+	o.draft.Add(kind, row, o.taken, now)
 }
 
 // advance returns what has been sent and received since it was last called.

@@ -28,7 +28,7 @@ func newScene() *scene {
 }
 
 func (s *scene) send(bytes uint64) (busy bool) {
-	s.Host.Time = s.Host.Time.Add(time.Second)
+	s.Host.Time, s.Recent = s.Host.Time.Add(time.Second), bytes
 	s.peer.TxBytes, s.peer.TxPackets = s.peer.TxBytes+bytes, s.peer.TxPackets+(bytes+1399)/1400
 	return s.Take(&s.Reading)
 }
@@ -55,6 +55,16 @@ func TestEachByteCountsOnce(t *testing.T) {
 	s.send(0)
 	if got, sent := s.summary(t); sent.Bytes != 1e6+150 || got.Busy != time.Second || len(s.tunnels) > 0 {
 		t.Errorf("%+v, with %d tunnels left", got, len(s.tunnels))
+	}
+}
+
+func TestLightTrafficThatIsReadLateIsNoTransfer(t *testing.T) {
+	s := newScene()
+	s.Host.Time, s.peer.TxBytes = s.Host.Time.Add(5*time.Minute), s.peer.TxBytes+300_000
+	s.Idle(s.Host.Time)
+	s.send(1000)
+	if got, sent := s.summary(t); got.Busy != 0 || sent.Bytes != 301_000 || got.Span < 5*time.Minute {
+		t.Errorf("%+v", got)
 	}
 }
 

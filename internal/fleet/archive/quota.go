@@ -32,8 +32,9 @@ type quota struct {
 type account struct {
 	// Its debt is paid at paid, and it may send again at next.
 	paid, next time.Time
-	// described is the hour whose file has its Host.
+	// described is the hour whose file has its Host, as it was at underlay.
 	described time.Time
+	underlay  netip.Addr
 }
 
 // charge reports whether a summary may be kept, and how long its host must then wait.
@@ -48,8 +49,8 @@ func (q *quota) charge(h *Host, size int, now time.Time) (wait time.Duration, ok
 	if wait = a.next.Sub(now); wait > earliness {
 		return wait, false
 	}
-	if hour := now.Truncate(time.Hour); !hour.Equal(a.described) {
-		a.described, size = hour, size+len(h.append(nil))
+	if hour := now.Truncate(time.Hour); !hour.Equal(a.described) || h.Underlay != a.underlay {
+		a.described, a.underlay, size = hour, h.Underlay, size+len(h.append(nil))
 	}
 	byteTime := (Retention + 2*time.Hour).Seconds() * float64(max(len(q.accounts), fewestHosts)) / MaxBytes
 	if a.paid.Before(now) {

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"laneway/internal/fleet/summary"
@@ -24,8 +23,6 @@ const (
 	maxQueued = 1 << 14
 	// The folder is tidied after tidyGap, or tidyBytes, whichever comes first.
 	tidyGap, tidyBytes = time.Minute, 16 << 20
-	// leastFree is left on the disk for the database.
-	leastFree = 256 << 20
 )
 
 // Writer takes summaries from any goroutine, and never makes one wait.
@@ -188,7 +185,7 @@ func (w *Writer) tidy(now time.Time) {
 	if w.open != nil && w.open.isDeleted() {
 		w.close()
 	}
-	w.note(errors.Join(w.prune(now), w.checkDisk()))
+	w.note(errors.Join(w.prune(now), checkDisk(filepath.Dir(w.dir))))
 }
 
 func (f *openFile) isDeleted() bool {
@@ -213,15 +210,4 @@ func (w *Writer) prune(now time.Time) error {
 	}
 	w.size.Store(size)
 	return err
-}
-
-func (w *Writer) checkDisk() error {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(filepath.Dir(w.dir), &disk); err != nil {
-		return os.NewSyscallError("statfs", err)
-	}
-	if disk.Bavail*uint64(disk.Bsize) < leastFree {
-		return fmt.Errorf("the disk of %s has less than %d MiB free", w.dir, leastFree>>20)
-	}
-	return nil
 }

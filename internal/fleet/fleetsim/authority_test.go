@@ -10,6 +10,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/archive"
 	"laneway/internal/fleet/authority"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
@@ -26,6 +27,8 @@ type office struct {
 	serving, commands *process
 	served            *store.Store
 	thaw              func()
+	// summaries is nil for an authority that takes none.
+	summaries *archive.Writer
 }
 
 func (o *office) address() config.HostPort {
@@ -47,6 +50,10 @@ func (o *office) start(trustDatabase bool) {
 	options := authority.Options{
 		Store: s, Keys: o.keys, Addresses: []config.HostPort{o.address()}, TrustDatabase: trustDatabase, Log: o.logger("authority"), Now: time.Now,
 		IsOwn: func(addr netip.Addr) bool { return addr == o.machine.addr },
+	}
+	if o.summaries != nil {
+		options.Summaries = o.summaries
+		p.running.Go(func() { o.summaries.Run(p.ctx) })
 	}
 	listener := p.listen()
 	p.running.Go(func() {

@@ -41,7 +41,6 @@ func (o Options) Check() error {
 // builder reads each summary once. It holds nothing but a row of steps for each host and for each pair.
 type builder struct {
 	Options
-	// axis has no steps until a summary is in the report's time.
 	axis  axis
 	sites *sites
 	hosts map[hostKey]*host
@@ -64,7 +63,7 @@ func Build(o Options) (*Report, error) {
 	if err := o.Check(); err != nil {
 		return nil, err
 	}
-	b := &builder{Options: o, sites: newSites(o.By, o.Members), hosts: map[hostKey]*host{}, holders: map[netip.Addr]site{}}
+	b := &builder{Options: o, axis: newAxis(o.beginning(), o.Until), sites: newSites(o.By, o.Members), hosts: map[hostKey]*host{}, holders: map[netip.Addr]site{}}
 	for _, m := range o.Members {
 		b.holders[m.Addr] = b.sites.of(&m.Host)
 	}
@@ -73,9 +72,6 @@ func Build(o Options) (*Report, error) {
 			return nil, err
 		}
 		b.read(file)
-	}
-	if b.axis.steps == 0 {
-		b.axis = newAxis(o.Since.In(o.Until.Location()), o.Until)
 	}
 	return b.report(), nil
 }
@@ -92,9 +88,6 @@ func (b *builder) read(file *archive.File) {
 		hosts[i].site = b.sites.of(h)
 		b.holders[h.Addr] = hosts[i].site
 	}
-	if b.axis.steps == 0 && !b.chooseAxis(file) {
-		return
-	}
 	for e := range file.Entries {
 		if e.End.After(b.Since) && b.summary.Parse(e.Body) == nil {
 			b.slices = b.axis.cut(b.slices[:0], e.End, b.summary.Span)
@@ -108,23 +101,29 @@ func (b *builder) read(file *archive.File) {
 	}
 }
 
-// chooseAxis leaves out the time before the archive begins, so that a young fleet's report has short steps.
-func (b *builder) chooseAxis(first *archive.File) bool {
-	since := b.Until
-	for e := range first.Entries {
-		if e.End.After(b.Since) && b.summary.Parse(e.Body) == nil {
-			since = slices.MinFunc([]time.Time{since, e.End.Add(-b.summary.Span)}, time.Time.Compare)
+// beginning leaves out the time before the archives begin, so that a young fleet's report has short steps.
+func (o Options) beginning() time.Time {
+	var hour time.Time
+	var s summary.Summary
+	first := o.Until
+	for file, err := range archive.Files(o.Dirs, o.Since, o.Until) {
+		if err != nil { // which Build meets again
+			break
+		}
+		hour = cmp.Or(hour, file.Hour)
+		if file.Hour.After(hour) {
+			break
+		}
+		for e := range file.Entries {
+			if s.Parse(e.Body) == nil && e.End.Add(-s.Span).Before(first) {
+				first = e.End.Add(-s.Span)
+			}
 		}
 	}
-	if !since.Before(b.Until) {
-		return false
+	if first.Before(o.Since) || first.Equal(o.Until) {
+		first = o.Since
 	}
-	// Another authority's file of that hour may begin earlier.
-	if len(b.Dirs) > 1 {
-		since = first.Hour
-	}
-	b.axis = newAxis(slices.MaxFunc([]time.Time{since, b.Since}, time.Time.Compare).In(b.Until.Location()), b.Until)
-	return true
+	return first.In(o.Until.Location())
 }
 
 // add counts the summary in hand.

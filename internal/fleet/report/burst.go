@@ -117,7 +117,7 @@ func (b *builder) explain(s *Straggler, r runner, median uint64, beganLate bool)
 		reasons = append(reasons, fmt.Sprintf("short of CPU for %s of its time", Percent(s.ShortOfCPU)))
 	}
 	if times := ratio(float64(s.Bytes), float64(median)); times >= moreWork {
-		reasons = append(reasons, fmt.Sprintf("%.1f times the median host's bytes", times))
+		reasons = append(reasons, fmt.Sprintf("%.*f times the median host's bytes", max(0, 1-int(math.Log10(times))), times))
 	}
 	if beganLate {
 		reasons = append(reasons, "began late")

@@ -159,7 +159,7 @@ func TestPageHasNamesAsTextAndNothingFromOutside(t *testing.T) {
 	const markup = `"><img src=//x onerror=alert(1)></svg></style><script>`
 	f := troubled(12, 90*time.Minute, 10*time.Minute)
 	for n := range f.hosts {
-		f.hosts[n].Name += markup
+		f.hosts[n].Name += markup + "\u202e"
 		f.hosts[n].Groups[0] += strings.ReplaceAll(markup, "/", "")
 	}
 	f.hosts[11].silent = true
@@ -184,7 +184,7 @@ func TestPageHasNamesAsTextAndNothingFromOutside(t *testing.T) {
 			}
 		}
 	}
-	if elements["script"]+elements["img"]+elements["link"] > 0 || elements["svg"] < 8 || !strings.Contains(text, "render-7"+markup) || !strings.Contains(text, "render-11"+markup) {
+	if elements["script"]+elements["img"]+elements["link"] > 0 || elements["svg"] < 8 || !strings.Contains(text, "render-7"+markup) || !strings.Contains(text, "render-11"+markup+"\ufffd") {
 		t.Errorf("the page has %v, and the text:\n%s", elements, text)
 	}
 }

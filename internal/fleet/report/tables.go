@@ -154,23 +154,15 @@ func (r *Report) StragglerTable(b Burst) [][]string {
 	return rows
 }
 
-// Notable returns no more than so many pairs, in their order: those with faults, and then the busiest.
-func (r *Report) Notable(most int) (pairs []Pair) {
-	faulty := func(p Pair) bool { return p.Dead != nil || p.Slow != nil }
-	room := most
+// Notable returns no more than so many pairs: those with dead or slow paths, and then the busiest that had a transfer.
+func (r *Report) Notable(most int) []Pair {
+	var faulty, others []Pair
 	for _, p := range r.Pairs {
-		if faulty(p) {
-			room--
+		if p.Dead != nil || p.Slow != nil {
+			faulty = append(faulty, p)
+		} else if len(p.Limits) > 0 {
+			others = append(others, p)
 		}
 	}
-	for _, p := range r.Pairs {
-		switch {
-		case len(pairs) == most:
-		case faulty(p):
-			pairs = append(pairs, p)
-		case room > 0 && len(p.Limits) > 0:
-			pairs, room = append(pairs, p), room-1
-		}
-	}
-	return pairs
+	return append(faulty, others...)[:min(len(faulty)+len(others), most)]
 }

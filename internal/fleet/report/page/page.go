@@ -5,7 +5,9 @@ import (
 	_ "embed"
 	"html/template"
 	"io"
+	"strings"
 	"sync"
+	"unicode"
 
 	"laneway/internal/fleet/report"
 )
@@ -41,7 +43,7 @@ func Write(w io.Writer, r *report.Report) error {
 	d := &drawing{Report: r}
 	c := content{Report: r, Listed: r.Pairs[:min(len(r.Pairs), maxListed)], Silent: r.NotReporting[:min(len(r.NotReporting), maxListed)]}
 	if len(r.Pairs) > 0 {
-		c.Overview = []plot{d.busyHosts(), d.allPairs()}
+		c.Overview = append(d.busyHosts(), d.allPairs())
 	}
 	for _, p := range r.Notable(maxPlotted) {
 		c.Plotted = append(c.Plotted, pair{p, d.pair(p), r.TimeTable(p, timeRows)})
@@ -49,5 +51,18 @@ func Write(w io.Writer, r *report.Report) error {
 	if d.err != nil {
 		return d.err
 	}
-	return parsed().Execute(w, c)
+	var html strings.Builder
+	if err := parsed().Execute(&html, c); err != nil {
+		return err
+	}
+	_, err := io.WriteString(w, strings.Map(visible, html.String()))
+	return err
+}
+
+// visible keeps a name from hiding a character, or turning the rest of its line round.
+func visible(r rune) rune {
+	if r == '\n' || unicode.IsGraphic(r) {
+		return r
+	}
+	return unicode.ReplacementChar
 }

@@ -14,7 +14,7 @@ import (
 	"laneway/internal/units"
 )
 
-const width, height = 560, 200
+const width, height = 480, 190
 
 // palette is Okabe and Ito's, which the colour-blind can tell apart. The last stands for all the rest.
 var palette = []string{"#0072b2", "#e69f00", "#009e73", "#d55e00", "#56b4e9", "#cc79a7", "#c9bd1e", "#999999"}
@@ -37,12 +37,18 @@ type drawing struct {
 	err error
 }
 
-func (d *drawing) busyHosts() plot {
-	busy := series{Colour: palette[0]}
+// busyHosts draws them all, and then only the last few, whom the first plot is too coarse to show.
+func (d *drawing) busyHosts() []plot {
+	const few = 20
+	all, last := series{Colour: palette[0]}, series{Colour: palette[0]}
 	for _, n := range d.BusyHosts {
-		busy.values = append(busy.values, float64(n))
+		all.values, last.values = append(all.values, float64(n)), append(last.values, float64(min(n, few)))
 	}
-	return d.draw("Hosts with a transfer", 4, whole, busy)
+	plots := []plot{d.draw("Hosts with a transfer", 4, whole, all)}
+	if slices.Max(d.BusyHosts) > 2*few {
+		plots = append(plots, d.draw(fmt.Sprint("The same, up to ", few), few, whole, last))
+	}
+	return plots
 }
 
 func (d *drawing) allPairs() plot {
@@ -127,7 +133,7 @@ func (d *drawing) draw(title string, least float64, format func(float64) string,
 	o.Theme, o.Padding = charts.GetTheme(charts.ThemeLight).WithSeriesColors(colours), charts.NewBox(2, 10, 24, 2)
 	o.StackSeries, o.FillOpacity, o.LineStrokeWidth, o.Symbol = new(true), 190, 0.5, charts.Symbol{Shape: charts.SymbolNone}
 	o.Legend.Show = new(false)
-	o.XAxis = charts.XAxisOption{LabelCount: min(5, len(sums)), BoundaryGap: new(false), LabelFontStyle: font}
+	o.XAxis = charts.XAxisOption{LabelCount: min(4, len(sums)), BoundaryGap: new(false), LabelFontStyle: font}
 	for step := range sums {
 		o.XAxis.Labels = append(o.XAxis.Labels, d.Clock(d.At(step)))
 	}
