@@ -14,8 +14,10 @@ import (
 const (
 	// A train that took less than resolution was too quick to time, as network cards deliver in batches.
 	resolution = 200 * time.Microsecond
-	// A path is slow if the usual one is slowFactor times as fast, by knownAfter timings or more.
-	slowFactor, knownAfter = 3, 6
+	// A shaper may let the first bucket datagrams through at once.
+	bucket = 3
+	// A path is slow if the usual one is slowFactor times as fast, by knownAfter timings or more. Within fastFactor it is fast.
+	slowFactor, fastFactor, knownAfter = 3, 1.5, 6
 	// A leg that stays on its path is counted again after recount.
 	recount = 10 * time.Second
 	// leastStep is the part of an octave by which a settled estimate follows each timing.
@@ -27,6 +29,8 @@ type train struct {
 	// next is the counter that would continue the train in hand, or 0 if there is none.
 	next uint64
 	last mono.Time
+	// came counts its datagrams.
+	came int
 	// gaps are the times between its arrivals, and longest the greatest of them. count is their number.
 	gaps, longest gap
 	count         int
@@ -47,13 +51,14 @@ func (l *Leg) Arrive(inTrain bool, counter uint64, datagrams, bytes int, ends bo
 	t := &l.train
 	if counter != t.next {
 		rate = t.end()
-	} else if g := (gap{at.Sub(t.last), bytes}); g.time >= 0 {
+	}
+	if g := (gap{at.Sub(t.last), bytes}); t.came >= bucket && g.time >= 0 {
 		t.gaps, t.count = gap{t.gaps.time + g.time, t.gaps.bytes + g.bytes}, t.count+1
 		if g.time >= t.longest.time {
 			t.longest = g
 		}
 	}
-	t.next, t.last = counter+uint64(datagrams), at
+	t.next, t.last, t.came = counter+uint64(datagrams), at, t.came+datagrams
 	if ends {
 		return max(rate, t.end())
 	}
@@ -74,15 +79,25 @@ type Leg struct {
 	train   train
 	counted mono.Time
 	// slow is how many of the latest in a row were.
-	slow int
-	// blamed says that it has been counted as slow since it was last counted.
-	blamed bool
+	slow    int
+	verdict verdict
 }
+
+// verdict is how a leg stands in the Tally, since it was last counted.
+type verdict uint8
+
+const (
+	unblamed verdict = iota
+	blamed
+	recovered
+)
 
 // Tally is running totals. P names a path.
 type Tally[P any] struct {
 	// Timed counts the paths, once for every recount that each was used, and Slow those of them that were.
 	Timed, Slow uint64
+	// Recovered counts those of Slow that were soon fast again. If that is most, all paths are alike, and a shaper's bucket is now full and now empty.
+	Recovered uint64
 	// Usual is the rate of the peer's typical path. SlowRate and Path are those of the latest slow one.
 	Usual, SlowRate float64
 	Path            P
@@ -104,15 +119,20 @@ func (j *Judge[P]) Add(l *Leg, path P, rate float64, now mono.Time) {
 		return
 	}
 	if l.counted == 0 || now.Sub(l.counted) >= recount {
-		l.counted, l.blamed = now, false
+		l.counted, l.verdict = now, unblamed
 		j.tally.Timed++
 	}
-	if l.slow++; slowFactor*rate > j.tally.Usual {
+	l.slow++
+	if slowFactor*rate > j.tally.Usual {
 		l.slow = 0
 	}
-	if l.slow >= 2 && !l.blamed {
-		l.blamed, j.tally.SlowRate, j.tally.Path = true, rate, path
+	switch {
+	case l.verdict == unblamed && l.slow >= 2:
+		l.verdict, j.tally.SlowRate, j.tally.Path = blamed, rate, path
 		j.tally.Slow++
+	case l.verdict == blamed && fastFactor*rate > j.tally.Usual:
+		l.verdict = recovered
+		j.tally.Recovered++
 	}
 }
 

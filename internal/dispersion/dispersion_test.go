@@ -13,8 +13,10 @@ const datagram = 1400
 
 // path delivers trains to one leg.
 type path struct {
-	leg     Leg
-	rate    float64
+	leg  Leg
+	rate float64
+	// burst is how many a shaper lets through at once.
+	burst   int
 	counter uint64
 	now     mono.Time
 }
@@ -23,7 +25,9 @@ type path struct {
 func (p *path) deliver(sent, arrived, paused int) (rates []float64) {
 	p.now = p.now.Add(50 * time.Millisecond)
 	for i := range arrived {
-		p.now = p.now.Add(time.Duration(datagram / p.rate * float64(time.Second)))
+		if i >= p.burst {
+			p.now = p.now.Add(time.Duration(datagram / p.rate * float64(time.Second)))
+		}
 		if i == paused {
 			p.now = p.now.Add(30 * time.Millisecond)
 		}
@@ -36,17 +40,17 @@ func (p *path) deliver(sent, arrived, paused int) (rates []float64) {
 }
 
 func TestTrainGivesItsPathsRate(t *testing.T) {
-	p := &path{rate: 1e6, now: mono.Start}
+	p := &path{rate: 1e6, burst: bucket, now: mono.Start}
 	for name, rates := range map[string][]float64{
 		"whole":               p.deliver(16, 16, -1),
 		"paused":              p.deliver(16, 16, 7),
-		"cut short, and next": append(p.deliver(16, 4, -1), p.deliver(16, 1, -1)...),
+		"cut short, and next": append(p.deliver(16, 5, -1), p.deliver(16, 1, -1)...),
 	} {
 		if len(rates) != 1 || math.Abs(rates[0]/p.rate-1) > 0.01 {
 			t.Errorf("%s: timed at %v, on a path of %v", name, rates, p.rate)
 		}
 	}
-	if rates := p.deliver(2, 2, -1); rates != nil {
+	if rates := p.deliver(4, 4, -1); rates != nil {
 		t.Errorf("one gap, which may be a pause, gives %v", rates)
 	}
 }
@@ -75,8 +79,23 @@ func TestOnlySlowPathsAreCounted(t *testing.T) {
 		}
 		got := judge.Tally()
 		share := float64(got.Slow) / float64(got.Timed)
-		if math.Abs(share-c.slow) > c.slow/5 || got.Path != c.rate || math.Abs(got.SlowRate-c.rate) > c.rate/100 {
+		if math.Abs(share-c.slow) > c.slow/5 || got.Recovered > 0 || got.Path != c.rate || math.Abs(got.SlowRate-c.rate) > c.rate/100 {
 			t.Errorf("%s: %+v, where a share of %v was slow", c.name, got, c.slow)
 		}
+	}
+}
+
+func TestPathsBehindALargeBucketRecover(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	var judge Judge[int]
+	for range 100 {
+		p := &path{rate: 1e6, now: mono.Start}
+		for range 20 {
+			p.burst = 16 * random.IntN(2)
+			judge.Add(&p.leg, 0, p.deliver(16, 16, -1)[0], p.now)
+		}
+	}
+	if got := judge.Tally(); got.Slow == 0 || got.Recovered < got.Slow*3/4 {
+		t.Errorf("%+v", got)
 	}
 }

@@ -173,7 +173,7 @@ func (k *driver) rxPaths() dispersion.Tally[string] {
 	default:
 		slow = fmt.Sprintf("%s->:%d", t.Path.Addr, k.host.Ports[t.Path.Port])
 	}
-	return dispersion.Tally[string]{Timed: t.Timed, Slow: t.Slow, Usual: t.Usual, SlowRate: t.SlowRate, Path: slow}
+	return dispersion.Tally[string]{Timed: t.Timed, Slow: t.Slow, Recovered: t.Recovered, Usual: t.Usual, SlowRate: t.SlowRate, Path: slow}
 }
 
 // atMost returns how many bottlenecks there are if each lane that waits has its own, given how many are known.

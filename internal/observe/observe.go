@@ -57,7 +57,7 @@ type tunnel struct {
 	ended time.Time
 }
 
-type totals struct{ bytes, packets, lost, timed, slow uint64 }
+type totals struct{ bytes, packets, lost, timed, slow, recovered uint64 }
 
 // New returns one that adds to a draft. Its first reading only says where counting begins, as an upgrade inherits the tunnels' totals.
 func New(draft *summary.Draft) *Observer {
@@ -177,7 +177,7 @@ func (t *totals) advance(peer netip.Addr, to totals, paths dispersion.Tally[stri
 	return summary.Row{
 		Peer: peer, Bytes: rise(&t.bytes, to.bytes), Packets: rise(&t.packets, to.packets), Lost: rise(&t.lost, to.lost),
 		Paths: summary.Paths{
-			Timed: rise(&t.timed, paths.Timed), Slow: rise(&t.slow, paths.Slow),
+			Timed: rise(&t.timed, paths.Timed), Slow: rise(&t.slow, paths.Slow), Recovered: rise(&t.recovered, paths.Recovered),
 			SlowRate: uint64(paths.SlowRate), UsualRate: uint64(paths.Usual), SlowPath: paths.Path,
 		},
 	}

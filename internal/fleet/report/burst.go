@@ -145,7 +145,7 @@ func (f *flow) limitOf(c cause) summary.Limit {
 }
 
 func (f *flow) faults() string {
-	switch slow := f.hasSlowPaths() && f.slow >= leastSlow; {
+	switch slow := f.hasSlowPaths() && f.staySlow(); {
 	case slow && f.dead > 0:
 		return " (dead and slow paths)"
 	case slow:

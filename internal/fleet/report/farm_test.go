@@ -78,6 +78,9 @@ func (f *farm) pulled(h *farmHost, site, filer int, from, to time.Time) summary.
 	if _, slow := f.overlap(from, to, f.slowFrom, min(f.slowUntil, h.works)); filer == 0 && site == 1 && slow > 0 {
 		row.Paths.Slow, row.Paths.SlowRate, row.Paths.UsualRate, row.Paths.SlowPath = uint64(slow/time.Second/4), 1.25e6, 12.5e6, "172.16.0.0:50123->:4242"
 	}
+	if filer == 1 && site == 2 { // a shaper's bucket makes these seem slow at times
+		row.Paths.Slow, row.Paths.Recovered = row.Paths.Timed/2, row.Paths.Timed/3
+	}
 	return row
 }
 

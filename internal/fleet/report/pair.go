@@ -12,6 +12,8 @@ const (
 	maxExamples = 3
 	// A pair has slow paths in a step if they are slowShare of those timed, and it has leastSlow in all such steps. Fewer are chance.
 	slowShare, leastSlow = 0.02, 3
+	// It has none if more than mostRecovered of those that seemed slow were soon fast again.
+	mostRecovered = 0.3
 	// The senders' word is taken unless the receivers know of more than sendersMay times as much, as when senders do not report.
 	sendersMay = 1.25
 )
@@ -27,8 +29,8 @@ type pair struct {
 type flow struct {
 	senders, receivers view
 	// queued is the sum of each queue, in milliseconds, times its weight in bytes.
-	queued, weight    float64
-	dead, timed, slow float64
+	queued, weight               float64
+	dead, timed, slow, recovered float64
 	// These are sums of logarithms, one for each that was slow.
 	slowRates, usualRates float64
 }
@@ -58,6 +60,7 @@ func (p *pair) add(h *host, row *summary.Row, slices []slice) {
 			f.queued, f.weight = f.queued+bytes*1000*row.Queue.Seconds(), f.weight+bytes
 		}
 		f.dead, f.timed = f.dead+s.share*float64(paths.Dead), f.timed+s.share*float64(paths.Timed)
+		f.recovered += s.share * float64(paths.Recovered)
 		if slow := s.share * float64(paths.Slow); slow > 0 {
 			f.slow, f.slowRates, f.usualRates = f.slow+slow, f.slowRates+slow*logRate(paths.SlowRate), f.usualRates+slow*logRate(paths.UsualRate)
 		}
@@ -90,6 +93,7 @@ func sum(steps []flow) (all flow) {
 		all.senders.add(&f.senders)
 		all.receivers.add(&f.receivers)
 		all.queued, all.weight, all.dead, all.timed = all.queued+f.queued, all.weight+f.weight, all.dead+f.dead, all.timed+f.timed
+		all.recovered += f.recovered
 		all.slow, all.slowRates, all.usualRates = all.slow+f.slow, all.slowRates+f.slowRates, all.usualRates+f.usualRates
 	}
 	return all
@@ -98,6 +102,8 @@ func sum(steps []flow) (all flow) {
 func (f *flow) receiversKnowMore() bool { return f.receivers.bytes > sendersMay*f.senders.bytes }
 
 func (f *flow) hasSlowPaths() bool { return f.slow > 0 && f.slow >= slowShare*f.timed }
+
+func (f *flow) staySlow() bool { return f.slow >= leastSlow && f.recovered <= mostRecovered*f.slow }
 
 func ratio(part, whole float64) float64 {
 	if whole == 0 {
@@ -143,10 +149,15 @@ func (p *pair) describe(a *axis, s *sites) Pair {
 	if fault, _ := p.fault(a, p.dead, func(f *flow) bool { return f.dead > 0 }); all.dead >= 0.5 {
 		d.Dead = fault
 	}
-	if fault, during := p.fault(a, p.slow, (*flow).hasSlowPaths); during.slow >= leastSlow {
+	if fault, during := p.fault(a, p.slow, (*flow).hasSlowPaths); during.slow >= leastSlow && all.staySlow() {
 		fault.Share = rounded(during.slow / max(during.slow, during.timed))
 		fault.Rate, fault.UsualRate = math.Round(math.Exp(during.slowRates/during.slow)), math.Round(math.Exp(during.usualRates/during.slow))
 		d.Slow = fault
+		return d
+	}
+	d.SlowPaths = 0
+	for i := range d.Steps {
+		d.Steps[i].SlowPaths = 0
 	}
 	return d
 }

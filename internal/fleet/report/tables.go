@@ -27,7 +27,7 @@ var trafficColumns = []string{"BYTES", "PEAK", "LOSS", "QUEUE", "DEAD", "SLOW", 
 func (r *Report) PairTable(pairs []Pair) [][]string {
 	rows := [][]string{append([]string{"FROM", "TO"}, trafficColumns...)}
 	for _, p := range pairs {
-		rows = append(rows, append([]string{p.From, p.To}, r.trafficCells(p, p.Traffic, p.Steps)...))
+		rows = append(rows, append([]string{p.From, p.To}, r.trafficCells(p.Traffic, p.Steps)...))
 	}
 	return rows
 }
@@ -42,7 +42,7 @@ func (r *Report) TimeTable(p Pair, most int) [][]string {
 			end++
 		}
 		if t := merge(p.Steps[first:end]); len(t.Limits) > 0 || t.DeadPaths > 0 {
-			rows = append(rows, append([]string{r.Clock(r.At(first))}, r.trafficCells(p, t, p.Steps[first:end])...))
+			rows = append(rows, append([]string{r.Clock(r.At(first))}, r.trafficCells(t, p.Steps[first:end])...))
 		}
 	}
 	return rows
@@ -81,7 +81,7 @@ func merge(steps []Traffic) Traffic {
 // Rate returns the bits a second of one step.
 func (r *Report) Rate(step Traffic) float64 { return 8 * float64(step.Bytes) / r.StepSeconds }
 
-func (r *Report) trafficCells(p Pair, t Traffic, steps []Traffic) []string {
+func (r *Report) trafficCells(t Traffic, steps []Traffic) []string {
 	peak := slices.MaxFunc(steps, func(a, b Traffic) int { return cmp.Compare(a.Bytes, b.Bytes) })
 	var queue, dead, slow string
 	if t.QueueMillis > 0 {
@@ -90,7 +90,7 @@ func (r *Report) trafficCells(p Pair, t Traffic, steps []Traffic) []string {
 	if t.DeadPaths >= 0.5 {
 		dead = fmt.Sprintf("%.0f", t.DeadPaths)
 	}
-	if p.Slow != nil && t.SlowPaths > 0 {
+	if t.SlowPaths > 0 {
 		slow = Percent(t.SlowPaths)
 	}
 	return []string{units.Bytes(t.Bytes), units.Rate(r.Rate(peak)), Percent(t.Loss), queue, dead, slow, t.limitsText()}

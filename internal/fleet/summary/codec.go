@@ -37,6 +37,7 @@ const (
 	slowRateField
 	usualRateField
 	slowPathField
+	recoveredField
 )
 
 // No true figure comes near these. They keep a false one from overflowing a sum.
@@ -129,6 +130,7 @@ func (r *Row) append(b []byte) []byte {
 	b = AppendBytes(b, deadPathField, clip(p.DeadPath))
 	b = AppendNumber(b, timedField, p.Timed)
 	b = AppendNumber(b, slowField, p.Slow)
+	b = AppendNumber(b, recoveredField, p.Recovered)
 	b = AppendNumber(b, slowRateField, p.SlowRate)
 	b = AppendNumber(b, usualRateField, p.UsualRate)
 	return AppendBytes(b, slowPathField, clip(p.SlowPath))
@@ -195,6 +197,8 @@ func (r *Row) parse(b []byte) (err error) {
 			p.Timed = n
 		case slowField:
 			p.Slow = n
+		case recoveredField:
+			p.Recovered = n
 		case slowRateField:
 			p.SlowRate = n
 		case usualRateField:

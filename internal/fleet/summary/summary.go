@@ -47,10 +47,10 @@ type Paths struct {
 	// Dead counts the moves off a path that had died.
 	Dead     uint64
 	DeadPath string
-	// Timed and Slow are as in dispersion.Tally. The rates are in bytes a second, and are 0 unless some are Slow.
-	Timed, Slow         uint64
-	SlowRate, UsualRate uint64
-	SlowPath            string
+	// Timed, Slow and Recovered are as in dispersion.Tally. The rates are in bytes a second, and are 0 unless some are Slow.
+	Timed, Slow, Recovered uint64
+	SlowRate, UsualRate    uint64
+	SlowPath               string
 }
 
 func (r *Row) add(more *Row) {
@@ -62,7 +62,7 @@ func (r *Row) add(more *Row) {
 }
 
 func (p *Paths) add(more Paths) {
-	p.Dead, p.Timed, p.Slow = p.Dead+more.Dead, p.Timed+more.Timed, p.Slow+more.Slow
+	p.Dead, p.Timed, p.Slow, p.Recovered = p.Dead+more.Dead, p.Timed+more.Timed, p.Slow+more.Slow, p.Recovered+more.Recovered
 	if more.Dead > 0 {
 		p.DeadPath = more.DeadPath
 	}

@@ -16,7 +16,7 @@ var compared = cmp.Options{cmpopts.EquateComparable(netip.Addr{}), cmpopts.Equat
 func example() Summary {
 	return Summary{Ongoing: true, Span: time.Minute, Busy: 40 * time.Second, ShortOfCPU: 1500 * time.Millisecond, Rows: []Row{
 		{Peer: netip.MustParseAddr("10.76.0.9"), Outbound: true, Bytes: 1 << 40, Packets: 7, Lost: 1, Queue: 6300 * time.Microsecond, Paths: Paths{Dead: 2, DeadPath: ":1->192.0.2.1:2"}},
-		{Peer: netip.MustParseAddr("fd00::1"), Limits: [NumLimits]time.Duration{Other: time.Second, FullTrunk: time.Hour}, Paths: Paths{Timed: 9, Slow: 2, SlowRate: 3, UsualRate: 40, SlowPath: "relay"}},
+		{Peer: netip.MustParseAddr("fd00::1"), Limits: [NumLimits]time.Duration{Other: time.Second, FullTrunk: time.Hour}, Paths: Paths{Timed: 9, Slow: 2, Recovered: 1, SlowRate: 3, UsualRate: 40, SlowPath: "relay"}},
 	}}
 }
 
