@@ -33,6 +33,7 @@ func (f *farm) burst(ctx context.Context, b Burst, outage plan.Outage, events ..
 	finished := make(chan struct{})
 	var others errgroup.Group
 	others.Go(func() error { return f.watch(r, finished) })
+	others.Go(func() error { return f.followFilers(ctx, r, finished) })
 	for _, e := range slices.Concat(events, []event{f.profile}) {
 		others.Go(func() error { return e(ctx, r) })
 	}
@@ -94,7 +95,7 @@ func (f *farm) work(ctx context.Context, r *record, w *worker, all *sync.WaitGro
 		for _, c := range j.Connections {
 			moving.Add(1)
 			all.Go(func() {
-				err := f.move(ctx, j, c, files)
+				err := f.move(ctx, r, j, c, files)
 				c.Done = time.Since(r.began)
 				moving.Done()
 				if err == nil {
@@ -111,7 +112,7 @@ func (f *farm) work(ctx context.Context, r *record, w *worker, all *sync.WaitGro
 }
 
 // move takes a job's files, one after another, until none is left.
-func (f *farm) move(ctx context.Context, j *job, c *connection, files <-chan int) error {
+func (f *farm) move(ctx context.Context, r *record, j *job, c *connection, files <-chan int) error {
 	if err := c.session.Connect(ctx, f.nodes[j.Filer.Index].files()); err != nil {
 		return err
 	}
@@ -122,7 +123,8 @@ func (f *farm) move(ctx context.Context, j *job, c *connection, files <-chan int
 	for i := range files {
 		began := time.Now()
 		stall, err := transfer(f.Farm.Seed+uint64(j.Client.Index*101+j.Filer.Index+i), j.Files[i])
-		c.Stall, c.Longest = max(c.Stall, stall), max(c.Longest, time.Since(began))
+		stall.Began += began.Sub(r.began)
+		c.Stall, c.Longest = c.Stall.Longer(stall), max(c.Longest, time.Since(began))
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,20 +47,37 @@ func (f *farm) profile(ctx context.Context, r *record) error {
 	return all.Wait()
 }
 
-// keepStatus saves the first filer's status as a burst ends.
-func (f *farm) keepStatus(ctx context.Context, b Burst) error {
-	filer := f.first(0, plan.Filer)
-	if f.Keep == "" || !filer.hasAPI() {
+// stalledHosts is how many have their status kept.
+const stalledHosts = 10
+
+// keepStatus saves that of each site's first filer as a burst ends, and of the hosts that have stalled longest.
+func (f *farm) keepStatus(ctx context.Context, r *record) error {
+	if f.Keep == "" {
 		return nil
 	}
-	client := filer.daemon.API()
-	client.Timeout = time.Minute
-	status, err := client.Status(ctx)
-	if err != nil {
-		return err
+	var nodes []*node
+	for site := range f.Farm.Sites {
+		nodes = append(nodes, f.first(site, plan.Filer))
 	}
-	text, err := json.Marshal(status)
-	return errors.Join(err, f.keep(fmt.Sprintf("%s-%v.json", b, filer), text))
+	jobs := r.byStall()
+	for _, j := range jobs[:min(len(jobs), stalledHosts)] {
+		if n := f.nodes[j.Client.Index]; !slices.Contains(nodes, n) {
+			nodes = append(nodes, n)
+		}
+	}
+	return each(nodes, func(n *node) error {
+		if !n.hasAPI() {
+			return nil
+		}
+		client := n.daemon.API()
+		client.Timeout = time.Minute
+		status, err := client.Status(ctx)
+		if err != nil {
+			return err
+		}
+		text, err := json.Marshal(status)
+		return errors.Join(err, f.keep(fmt.Sprintf("%s-%v.json", r.burst, n), text))
+	})
 }
 
 func (f *farm) keepLogs() (err error) {

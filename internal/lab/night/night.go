@@ -80,7 +80,10 @@ func (f *farm) run(ctx context.Context) (records []*record, failures []string, e
 	outage, events := plan.Outage{Paths: f.DeadPaths, After: f.peak()}, []event{f.strike, f.runRealClients}
 	for _, b := range f.Bursts {
 		r, err := f.burst(ctx, b, outage, events...)
-		if err := cmp.Or(ctx.Err(), err, f.keepStatus(ctx, b)); err != nil {
+		if err := cmp.Or(ctx.Err(), err); err != nil {
+			return nil, nil, err
+		}
+		if err := f.keepStatus(ctx, r); err != nil {
 			return nil, nil, err
 		}
 		records, outage.After, events = append(records, r), 0, nil
@@ -88,6 +91,9 @@ func (f *farm) run(ctx context.Context) (records []*record, failures []string, e
 	side.stop()
 	for _, r := range records {
 		r.Calls = side.callsSince(r.began)
+		if err := f.keepTrace(r); err != nil {
+			return nil, nil, err
+		}
 	}
 	return slices.Insert(records, 0, start), side.failures, nil
 }

@@ -42,7 +42,7 @@ type job struct {
 type connection struct {
 	session *traffic.Session
 	Done    time.Duration
-	Stall   time.Duration // the longest wait for a byte
+	Stall   traffic.Wait  // its Began counts from the burst's
 	Longest time.Duration // that one file took
 	Sending traffic.Sending
 	Error   string
@@ -100,7 +100,7 @@ func (j *job) done() (last time.Duration) {
 
 func (j *job) stall() (longest time.Duration) {
 	for _, c := range j.Connections {
-		longest = max(longest, c.Stall)
+		longest = max(longest, c.Stall.Length)
 	}
 	return longest
 }

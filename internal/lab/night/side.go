@@ -17,6 +17,9 @@ import (
 // They go to a port for each filer's site, from numberedPort.
 const numberedHosts, numberedRate, numberedPort = 2, 20, 5000
 
+// slowCall is less than TCP's shortest timeout.
+const slowCall = 180 * time.Millisecond
+
 // sideTraffic lasts from the start to the night's end: small calls, numbered datagrams and plain transfers.
 type sideTraffic struct {
 	began  time.Time
@@ -32,7 +35,10 @@ type call struct {
 	At    time.Duration // from when the side traffic began, or in a record from when its burst did
 	Extra time.Duration // over the round trip
 	// Loopback calls never leave their host, so they show how late the traffic itself runs.
-	Loopback bool
+	Loopback      bool
+	Client, Filer plan.Host
+	// Asked and Answered count what the two ends' TCP has sent again since the connection's last slow call. Only a slow one has them.
+	Asked, Answered uint32
 }
 
 func (f *farm) startSideTraffic(ctx context.Context) (_ *sideTraffic, err error) {
@@ -42,7 +48,7 @@ func (f *farm) startSideTraffic(ctx context.Context) (_ *sideTraffic, err error)
 		client, filer := f.nodes[j.Client.Index], f.nodes[j.Filer.Index]
 		if client.local && err == nil {
 			_, err = s.keepSession(ctx, f, client.end(), filer.files(), func(session *traffic.Session) error {
-				return s.call(ctx, session, f.Farm.RoundTrip(j.Trunk()), false)
+				return s.call(ctx, session, f.Farm.RoundTrip(j.Trunk()), call{Client: j.Client, Filer: j.Filer})
 			})
 		}
 		if client.Rank < numberedHosts {
@@ -52,7 +58,7 @@ func (f *farm) startSideTraffic(ctx context.Context) (_ *sideTraffic, err error)
 	for _, n := range f.loopbackHosts() {
 		if err == nil {
 			_, err = s.keepSession(ctx, f, n.end(), netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), filePort), func(session *traffic.Session) error {
-				return s.call(ctx, session, 0, true)
+				return s.call(ctx, session, 0, call{Loopback: true, Client: n.Host, Filer: n.Host})
 			})
 		}
 	}
@@ -100,12 +106,21 @@ func (s *sideTraffic) keepSession(ctx context.Context, f *farm, client traffic.E
 	return session, nil
 }
 
-func (s *sideTraffic) call(ctx context.Context, session *traffic.Session, roundTrip time.Duration, loopback bool) error {
+func (s *sideTraffic) call(ctx context.Context, session *traffic.Session, roundTrip time.Duration, kind call) error {
+	var asked, answered traffic.Sending
 	for seed := uint64(0); ; seed++ {
 		at := time.Now()
 		_, err := session.Get(seed, plan.CallSize)
+		c := kind
+		c.At, c.Extra = at.Sub(s.began), time.Since(at)-roundTrip
+		if err == nil && c.Extra > slowCall {
+			ours, ourErr := session.Sent()
+			theirs, theirErr := session.Served()
+			c.Asked, c.Answered = ours.Resent-asked.Resent, theirs.Resent-answered.Resent
+			asked, answered, err = ours, theirs, errors.Join(ourErr, theirErr)
+		}
 		s.mu.Lock()
-		s.calls = append(s.calls, call{at.Sub(s.began), time.Since(at) - roundTrip, loopback}) // one that is never answered counts too
+		s.calls = append(s.calls, c) // one that is never answered counts too
 		s.mu.Unlock()
 		if err != nil || !traffic.Sleep(ctx, plan.CallEvery-time.Since(at)) {
 			return err

@@ -161,7 +161,7 @@ func (r *record) whyLast(workers []*worker) (tail Tail) {
 		j := slices.MaxFunc(w.Jobs, func(a, b *job) int { return cmp.Compare(a.done(), b.done()) })
 		last := slices.MaxFunc(j.Connections, func(a, b *connection) int { return cmp.Compare(a.Done, b.Done) })
 		switch {
-		case last.Stall > stallAfter:
+		case last.Stall.Length > stallAfter:
 			tail.Stalled++
 		case w.Host.Role == plan.Render && w.Usage.Waited > w.Done/3:
 			tail.NoCore++

@@ -32,7 +32,7 @@ func TestTimeIsSharedAsItWasCounted(t *testing.T) {
 func TestEachOfTheLastHasItsReason(t *testing.T) {
 	const s = time.Second
 	r := record{Workers: []*worker{
-		oneJob(9, connection{Done: 10 * s, Stall: 4 * s}, usage{}),
+		oneJob(9, connection{Done: 10 * s, Stall: traffic.Wait{Length: 4 * s}}, usage{}),
 		oneJob(1, connection{Done: 10 * s}, usage{Waited: 4 * s}),
 		oneJob(2, connection{Done: 10 * s}, usage{}),
 		oneJob(1, connection{Done: 10 * s, Longest: 9 * s}, usage{}),

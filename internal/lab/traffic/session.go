@@ -84,27 +84,41 @@ func (s *Session) Close() {
 	_ = s.conn.Close()
 }
 
+// Wait is the longest that a file's receiver waited for a byte. It Began so long after the file did, with so many bytes Received.
+type Wait struct {
+	Length, Began time.Duration
+	Received      int64
+}
+
+// Longer returns the longer of two.
+func (w Wait) Longer(other Wait) Wait {
+	if other.Length > w.Length {
+		return other
+	}
+	return w
+}
+
 // receipt answers a put.
 type receipt struct {
 	Corrupt bool
-	Stall   time.Duration
+	Stall   Wait
 }
 
 // Get fetches and checks a file. It returns the longest wait for a byte, the first included.
-func (s *Session) Get(seed uint64, size int64) (stall time.Duration, err error) {
+func (s *Session) Get(seed uint64, size int64) (stall Wait, err error) {
 	asked := time.Now()
 	if err := s.ask(request{get, seed, size}); err != nil {
-		return time.Since(asked), err
+		return Wait{Length: time.Since(asked)}, err
 	}
 	return receiveFile(s.conn, seed, size, asked, &s.Received)
 }
 
 // Put sends a file, and waits until the server has checked it. It returns the server's longest wait for a byte, or
 // the wait for the connection if that was longer.
-func (s *Session) Put(seed uint64, size int64) (stall time.Duration, err error) {
+func (s *Session) Put(seed uint64, size int64) (stall Wait, err error) {
 	asked := time.Now()
 	err = s.ask(request{put, seed, size})
-	stall = time.Since(asked)
+	stall.Length = time.Since(asked)
 	if err == nil {
 		err = sendFile(s.conn, seed, size)
 	}
@@ -112,12 +126,12 @@ func (s *Session) Put(seed uint64, size int64) (stall time.Duration, err error) 
 		return stall, err
 	}
 	theirs, err := s.awaitReceipt()
-	return max(stall, theirs), err
+	return stall.Longer(theirs), err
 }
 
 func (s *Session) ask(req request) error { return binary.Write(s.conn, binary.BigEndian, req) }
 
-func (s *Session) awaitReceipt() (stall time.Duration, err error) {
+func (s *Session) awaitReceipt() (stall Wait, err error) {
 	var r receipt
 	err = binary.Read(s.conn, binary.BigEndian, &r)
 	if r.Corrupt {
@@ -200,12 +214,13 @@ func sendFile(c io.Writer, seed uint64, size int64) error {
 }
 
 // receiveFile reads a whole file even if a byte is wrong. It holds a buffer only while the socket has something.
-func receiveFile(c syscall.Conn, seed uint64, size int64, last time.Time, total *atomic.Int64) (stall time.Duration, err error) {
+func receiveFile(c syscall.Conn, seed uint64, size int64, began time.Time, total *atomic.Int64) (stall Wait, err error) {
 	raw, err := c.SyscallConn()
 	if err != nil {
-		return 0, err
+		return stall, err
 	}
 	var got int64
+	last := began
 	var wrong error
 	waitErr := raw.Read(func(fd uintptr) (done bool) {
 		buf := readBuffers.Get().(*[128 << 10]byte)
@@ -223,10 +238,10 @@ func receiveFile(c syscall.Conn, seed uint64, size int64, last time.Time, total 
 				wrong = ErrCorrupt
 			}
 			now := time.Now()
-			got, stall, last = got+int64(n), max(stall, now.Sub(last)), now
+			got, stall, last = got+int64(n), stall.Longer(Wait{now.Sub(last), last.Sub(began), got}), now
 			total.Add(int64(n))
 		}
 		return true
 	})
-	return max(stall, time.Since(last)), errors.Join(wrong, waitErr, err)
+	return stall.Longer(Wait{time.Since(last), last.Sub(began), got}), errors.Join(wrong, waitErr, err)
 }
