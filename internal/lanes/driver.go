@@ -101,7 +101,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 	k.followPrimary(now)
 	k.takeChannels(now)
 	k.readLoads(now)
-	k.share.count(k.nextTick != mono.Never && (k.demand.heavy || k.moved > 2), k.demand.transfers > 0, k.greeting.own.Want > 0, now)
+	k.share.count(k.nextTick != mono.Never && (k.demand.heavy || k.moved > 2), &k.demand, k.greeting.own.Want > 0, now)
 	k.reviewDelay(now)
 	if now >= k.echoes.deadline() {
 		k.reporter.report(now)
@@ -226,7 +226,7 @@ func (k *driver) receive(e plane.Event, now mono.Time) mono.Time {
 		k.reporter.heardProbe(msg, e, now)
 	case *wire.Report:
 		k.paths.Inbound = e.From
-		if k.delay.heard(msg.Delay, &k.greeting.peer, now); k.nextTick != mono.Never {
+		if k.delay.heard(msg, &k.greeting.peer, now); k.nextTick != mono.Never {
 			k.nextTick = min(k.nextTick, now.Add(path.ReportInterval+k.delay.agreed()))
 		}
 		k.reporter.heardReport(msg, e.Stamp, now)

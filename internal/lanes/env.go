@@ -82,7 +82,7 @@ func (en *env) reviewDelay(now mono.Time) {
 		en.delay.stepSampled = now
 	}
 	capRate, debt := en.tunnel.CapDebt(now)
-	en.delay.review(strain{en.share.delay(), en.lag(now), capRate, debt, en.manager.Held}, now)
+	en.delay.review(strain{en.share.delay(), en.lag(now), en.share.crowded() || en.share.sendsToCrowd(), en.share.carrying(now), capRate, debt, en.manager.Held}, now)
 	if en.manager.Jitter = path.FullQueue; en.delay.overloaded() { // a Laneway says so, where a Nebula shows only a queue
 		en.manager.Jitter = 0
 	}

@@ -23,6 +23,8 @@ const (
 	// shareMemory is the time constant of a tunnel's rate, as its share of the host's is judged.
 	shareMemory = time.Second
 	crowdMemory = 3 * time.Second
+	// crowdTunnels that carry transfers are a crowd. One does so for carryMemory after a tick in which it had transferRate and a firstFlight.
+	crowdTunnels, carryMemory, firstFlight = 2 * promptTunnels, time.Second, 8 << 10
 	// No more than maxCrowdLoss is put down to the crowd.
 	maxCrowdLoss = 0.1
 	// priorRate, in bytes a second, is added to each, so that tunnels whose transfers have only begun count as equals.
@@ -31,8 +33,8 @@ const (
 
 // load is what some busy tunnels add up to.
 type load struct {
-	// sending counts those of the tunnels that send a transfer, and scheduled those whose transfers a scheduler places.
-	tunnels, sending, scheduled int
+	// Of the tunnels, some are carrying a transfer either way, some sending one, and some have theirs scheduled.
+	tunnels, carrying, sending, scheduled int
 	rate                        float64 // bytes a second, both ways
 	// sent and lost count the latest datagrams.
 	sent, lost float64
@@ -40,7 +42,7 @@ type load struct {
 
 func (a load) plus(sign int, b load) load {
 	f := float64(sign)
-	return load{a.tunnels + sign*b.tunnels, a.sending + sign*b.sending, a.scheduled + sign*b.scheduled, a.rate + f*b.rate, a.sent + f*b.sent, a.lost + f*b.lost}
+	return load{a.tunnels + sign*b.tunnels, a.carrying + sign*b.carrying, a.sending + sign*b.sending, a.scheduled + sign*b.scheduled, a.rate + f*b.rate, a.sent + f*b.sent, a.lost + f*b.lost}
 }
 
 // hostLoad is the load of all a host's tunnels.
@@ -49,15 +51,22 @@ type hostLoad struct {
 	// crowd is the most tunnels of late, fading with crowdMemory. Many of a crowd's transfers are stalled or between files at any time.
 	crowd float64
 	at    mono.Time
+	// carriers has the most that were carrying, in the half of carryMemory that at is in, and in the one before.
+	carriers [2]int
 }
 
 // replace changes one tunnel's part, and returns the new sum, with the crowd for its tunnels.
 func (h *hostLoad) replace(old, part load, now mono.Time) load {
 	h.sum = h.sum.plus(-1, old).plus(1, part)
 	now = max(now, h.at)
+	const half = mono.Time(carryMemory / 2)
+	for range min(now/half-h.at/half, 2) {
+		h.carriers = [2]int{0, h.carriers[0]}
+	}
+	h.carriers[0] = max(h.carriers[0], h.sum.carrying)
 	h.crowd, h.at = max(float64(h.sum.tunnels), h.crowd*(1-path.Gain(now.Sub(h.at), crowdMemory))), now
 	sum := h.sum
-	sum.tunnels = int(h.crowd)
+	sum.tunnels, sum.carrying = int(h.crowd), max(h.carriers[0], h.carriers[1])
 	return sum
 }
 
@@ -69,15 +78,23 @@ type loadShare struct {
 	rate, sent, lost float64
 	bytes            uint64 // as of sampled
 	sampled          mono.Time
+	// It counts as carrying until carried.
+	carried mono.Time
 }
 
 // count brings the tunnel's part up to date.
-func (s *loadShare) count(busy, sending, scheduled bool, now mono.Time) {
+func (s *loadShare) count(busy bool, d *demand, scheduled bool, now mono.Time) {
+	if d.heavy {
+		s.carried = now.Add(carryMemory)
+	}
 	var part load
 	if busy {
 		part = load{tunnels: 1, rate: s.rate, sent: s.sent, lost: s.lost}
 	}
-	if busy && sending {
+	if busy && s.carrying(now) {
+		part.carrying = 1
+	}
+	if busy && d.transfers > 0 {
 		part.sending = 1
 	}
 	if busy && scheduled {
@@ -87,7 +104,7 @@ func (s *loadShare) count(busy, sending, scheduled bool, now mono.Time) {
 }
 
 // leave takes the tunnel out of the count.
-func (s *loadShare) leave() { s.count(false, false, false, s.sampled) }
+func (s *loadShare) leave() { s.part, s.total = load{}, s.host.replace(s.part, load{}, s.sampled) }
 
 // sample takes the bytes that the tunnel has carried so far.
 func (s *loadShare) sample(bytes uint64, lanes []*lane, now mono.Time) {
@@ -97,16 +114,21 @@ func (s *loadShare) sample(bytes uint64, lanes []*lane, now mono.Time) {
 	}
 	span := max(now.Sub(s.sampled), 1)
 	s.rate += path.Gain(span, shareMemory) * (float64(bytes-s.bytes)/span.Seconds() - s.rate)
+	if float64(bytes-s.bytes) >= max(firstFlight, transferRate*min(span, wire.MaxSkip).Seconds()) {
+		s.carried = now.Add(carryMemory)
+	}
 	s.bytes, s.sampled = bytes, now
 }
+
+func (s *loadShare) carrying(now mono.Time) bool { return now < s.carried }
 
 // maySchedule reports whether the host has use for one more scheduler.
 func (s *loadShare) maySchedule() bool { return s.total.scheduled < scheduledTunnels }
 
-// equals returns how many tunnels like this one would make up the host's load. One that
+// equals returns how many tunnels like this one would make up the load of so many of the host's. One that
 // carries a fifth of the host's bytes is one of five, however many slower ones there are.
-func (s *loadShare) equals() int {
-	tunnels := float64(s.total.tunnels)
+func (s *loadShare) equals(of int) int {
+	tunnels := float64(of)
 	return int(min(tunnels, (s.total.rate+tunnels*priorRate)/(s.rate+priorRate)))
 }
 
@@ -116,11 +138,14 @@ func (s *loadShare) delay() time.Duration {
 	if s.rate >= transferRate {
 		most = wire.MaxSkip
 	}
-	return min(time.Duration(max(s.equals()/promptTunnels-1, 0))*path.ReportInterval, most)
+	return min(time.Duration(max(s.equals(s.total.tunnels)/promptTunnels-1, 0))*path.ReportInterval, most)
 }
 
 // crowded reports whether the tunnel is one of so many that the others' data fills the queues which it meets.
-func (s *loadShare) crowded() bool { return s.delay() > 0 }
+func (s *loadShare) crowded() bool { return s.equals(s.total.carrying) >= crowdTunnels }
+
+// sendsToCrowd is for a tunnel that would escape a crowd by taking more than its share.
+func (s *loadShare) sendsToCrowd() bool { return s.total.sending >= crowdTunnels }
 
 // usualLoss returns the share of a transfer's datagrams that the crowd's own queues may explain.
 func (s *loadShare) usualLoss() float64 {

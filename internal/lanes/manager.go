@@ -175,7 +175,7 @@ func (m *Manager) Add(t, last *plane.Tunnel, peer Peer, waited time.Duration, no
 	}
 	k.manager.Waited(waited, now)
 	if waited > 0 { // until its first report says how late it is
-		k.delay.heard(min(waited, wire.MaxReportDelay), &k.greeting.peer, now)
+		k.delay.heard(&wire.Report{Delay: min(waited, wire.MaxReportDelay)}, &k.greeting.peer, now)
 	}
 	k.opener.deferred = now.Add(waited)
 	k.probe(k.base(), wire.Probe{}, 0, now) // which times the round trip

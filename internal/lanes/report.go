@@ -33,8 +33,9 @@ func (r *reporter) report(now mono.Time) {
 		}
 	}
 	for len(report.Progress)+len(answers) > 0 || r.busy && r.delay.isNews(&r.greeting.peer, now) {
+		r.delay.tell(&report, &r.greeting.peer, now)
 		room := report.Room()
-		part := wire.Report{Sent: report.Sent, Delay: r.delay.tell(&r.greeting.peer, now), Progress: report.Progress[:min(len(report.Progress), room)]}
+		part := wire.Report{Sent: report.Sent, Delay: report.Delay, Uncrowded: report.Uncrowded, Progress: report.Progress[:min(len(report.Progress), room)]}
 		part.Echoes = answers[:min(len(answers), room-len(part.Progress))]
 		report.Progress, answers = report.Progress[len(part.Progress):], answers[len(part.Echoes):]
 		r.tell(&part, now, back...)

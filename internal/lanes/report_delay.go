@@ -31,6 +31,10 @@ type reportDelay struct {
 	// own is what this host needs. told is what its last report said, at toldAt.
 	own, told time.Duration
 	toldAt    mono.Time
+	// These say that a crowd of transfers, or a cap, is among the reasons for own, told and peer.
+	ownCrowd, toldCrowd, peerCrowd bool
+	// carrying says that the tunnel has a transfer.
+	carrying bool
 	// peer is what the peer's last report said, at heardAt.
 	peer    time.Duration
 	heardAt mono.Time
@@ -54,6 +58,8 @@ type reportDelay struct {
 type strain struct {
 	// load and lag are what the host's hostLoad and hostLag call for.
 	load, lag time.Duration
+	// These are as in loadShare.
+	crowded, carrying bool
 	// These are of the tunnel's rate cap.
 	capRate float64
 	capDebt time.Duration
@@ -70,6 +76,7 @@ func (d *reportDelay) review(s strain, now mono.Time) {
 	if d.own = max(s.load, s.lag); d.overrun != 0 {
 		d.own = wire.MaxSkip
 	}
+	d.ownCrowd, d.carrying = d.own > 0 && (s.crowded || d.overrun != 0), s.carrying
 	if age := now.Sub(d.heardAt); age > idleClose {
 		d.peer = 0
 	} else if age > delayLife { // it may well be as loaded, but a failover must again be over before a ping's repeat
@@ -90,7 +97,7 @@ func (d *reportDelay) review(s strain, now mono.Time) {
 
 // agreed returns the delay that this host may keep to.
 func (d *reportDelay) agreed() time.Duration {
-	return min(max(min(d.told, d.own), d.peer), wire.MaxSkip)
+	return min(max(min(d.told, d.own), d.peer), wire.MaxSkip, d.thrift())
 }
 
 // allowed returns how much later than usual the peer may report.
@@ -99,7 +106,21 @@ func (d *reportDelay) allowed() time.Duration { return max(d.needed(), d.longest
 // needed returns the delay that either host has asked for, or would if the other understood.
 func (d *reportDelay) needed() time.Duration { return max(d.own, d.peer) }
 
-// overloaded reports whether lanes should be opened by the number of transfers.
+// exempt reports whether the tunnel has one of the few transfers of both its hosts. Those are worth prompt reports, lanes and
+// surveys, however many peers make small calls, and although a host stays late for a while after a crowd has gone.
+func (d *reportDelay) exempt() bool { return d.carrying && !d.ownCrowd && !d.peerCrowded() }
+
+func (d *reportDelay) peerCrowded() bool { return d.peer > 0 && d.peerCrowd }
+
+// thrift returns the delay by which the tunnel must spare its hosts.
+func (d *reportDelay) thrift() time.Duration {
+	if d.exempt() {
+		return 0
+	}
+	return d.needed()
+}
+
+// overloaded reports whether either host has asked for time.
 func (d *reportDelay) overloaded() bool { return d.needed() > 0 }
 
 // swamped reports whether either host has lately been so late that its queues must be overflowing. A lost probe then says little of its path.
@@ -110,7 +131,7 @@ func (d *reportDelay) swamped(now mono.Time) bool {
 // maySurvey reports whether the scheduler may run. With a delay it has one spell of some length in each surveyDelays, on average.
 // They come at random, so that some tunnel of a crowd that began together is always looking.
 func (d *reportDelay) maySurvey(spell time.Duration, random *rand.Rand, now mono.Time) bool {
-	if d.needed() == 0 {
+	if d.thrift() == 0 {
 		return true
 	}
 	if now.Sub(d.surveyed) >= time.Duration(d.rest)*d.needed() {
@@ -121,20 +142,20 @@ func (d *reportDelay) maySurvey(spell time.Duration, random *rand.Rand, now mono
 
 // isNews reports whether a report should go for the delay's sake alone. It is repeated, since it may be lost.
 func (d *reportDelay) isNews(peer *wire.Hello, now mono.Time) bool {
-	return peer.MaySkip && (d.own != d.told || d.own > 0 && now.Sub(d.toldAt) >= slowInterval)
+	return peer.MaySkip && (d.own != d.told || d.ownCrowd != d.toldCrowd || d.own > 0 && now.Sub(d.toldAt) >= slowInterval)
 }
 
-// tell returns the Delay of a report that is about to leave.
-func (d *reportDelay) tell(peer *wire.Hello, now mono.Time) time.Duration {
-	if d.told, d.toldAt = 0, now; peer.MaySkip {
-		d.told = d.own
+// tell fills in the delay of a report that is about to leave.
+func (d *reportDelay) tell(report *wire.Report, peer *wire.Hello, now mono.Time) {
+	if d.told, d.toldCrowd, d.toldAt = 0, false, now; peer.MaySkip {
+		d.told, d.toldCrowd = d.own, d.ownCrowd
 	}
-	return d.told
+	report.Delay, report.Uncrowded = d.told, d.told > 0 && !d.toldCrowd
 }
 
-// heard takes the Delay of the peer's report.
-func (d *reportDelay) heard(delay time.Duration, peer *wire.Hello, now mono.Time) {
-	if d.peer, d.heardAt = delay, now; peer.Skip {
-		d.peer = wire.MaxSkip
+// heard takes the delay of the peer's report.
+func (d *reportDelay) heard(report *wire.Report, peer *wire.Hello, now mono.Time) {
+	if d.peer, d.peerCrowd, d.heardAt = report.Delay, !report.Uncrowded, now; peer.Skip {
+		d.peer, d.peerCrowd = wire.MaxSkip, true
 	}
 }

@@ -243,7 +243,7 @@ func (k *driver) whyNoLanes() string {
 		return "idle: a NAT may have forgotten the lanes, which are probed when traffic resumes"
 	case k.greeting.wanted() > 0:
 		return "lanes are being opened"
-	case k.delay.overloaded() && k.demand.heavy:
+	case k.delay.thrift() > 0 && k.demand.heavy:
 		return "a host is busy with many peers, so a single transfer stays on the base"
 	}
 	return "idle: lanes open when a flow gets heavy"

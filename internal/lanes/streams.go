@@ -10,12 +10,14 @@ func (k *driver) directStreams(now mono.Time) {
 		}
 		k.tunnel.SetStreams(k.host.Streams && peer.Streams)
 		k.tunnel.Placer().SetKeepsStreams(k.host.Stripe)
-		k.tunnel.SetCrowded(now < k.demand.crowdedUntil, now)
+		k.tunnel.SetCrowded(now < k.demand.crowdedUntil)
+		if now < k.demand.crowdedUntil || k.delay.overloaded() {
+			k.tunnel.Placer().ExpectCrowd(now)
+		}
 	}
 }
 
-// hasCrowd reports whether either host has many busy peers, or the peer is so late that it has asked for fewer reports.
-// A tunnel does not escape a crowd of transfers by taking more than its share.
+// hasCrowd reports whether either host has transfers with many peers.
 func (k *driver) hasCrowd(now mono.Time) bool {
-	return k.tunnel.Rationed(now) || k.share.crowded() || k.share.total.sending >= 2*promptTunnels || k.delay.peer > 0
+	return k.tunnel.Rationed(now) || k.share.crowded() || k.share.sendsToCrowd() || k.delay.peerCrowded()
 }

@@ -32,7 +32,7 @@ func (sv *survey) optimise(now mono.Time) mono.Time {
 		sv.scheduler = nil
 		return mono.Never
 	}
-	trainGap := trainDelays * sv.delay.needed()
+	trainGap := trainDelays * sv.delay.thrift()
 	if sv.hopeful(now) {
 		trainGap = hopefulDelays * sv.delay.needed()
 	} else if sv.scheduler != nil && !sv.delay.maySurvey(3*sv.timeout(), sv.host.Rand, now) {

@@ -141,11 +141,10 @@ func (p *Placer) SetLanes(lanes []Lane) {
 func (p *Placer) SetHeldBack(held bool) { p.heldBack.Store(held) }
 
 // SetCrowded says whether the tunnel is one of a crowd, which holds its TCP flows back too.
-func (p *Placer) SetCrowded(crowded bool, now mono.Time) {
-	if p.crowded.Store(crowded); crowded {
-		p.crowdExpected.Set(now.Add(crowdMemory))
-	}
-}
+func (p *Placer) SetCrowded(crowded bool) { p.crowded.Store(crowded) }
+
+// ExpectCrowd says that either host has many busy peers, whose next transfers may all begin together.
+func (p *Placer) ExpectCrowd(now mono.Time) { p.crowdExpected.Set(now.Add(crowdMemory)) }
 
 func (p *Placer) heavyRate(f *Flow) float64 {
 	if p.heldBack.Load() || p.crowded.Load() && !f.unrepaired {

@@ -40,9 +40,9 @@ type peerStreams struct {
 func (t *Tunnel) SetStreams(use bool) { t.agree(&t.peer.streams.agreed, use) }
 
 // SetCrowded says whether this host or t's peer has so many busy peers that streams are to leave in trains.
-func (t *Tunnel) SetCrowded(crowded bool, now mono.Time) {
+func (t *Tunnel) SetCrowded(crowded bool) {
 	t.peer.streams.crowded.Store(crowded)
-	t.placer.SetCrowded(crowded, now)
+	t.placer.SetCrowded(crowded)
 }
 
 func (s *sender) takesStreams() bool {

@@ -14,7 +14,7 @@ func TestStreamOutlivesFaultsAsACrowdComesAndGoes(t *testing.T) {
 			for range 2000 {
 				switch n := r.IntN(400); {
 				case n < 4:
-					tr.ab.SetCrowded(n > 0, w.now)
+					tr.ab.SetCrowded(n > 0)
 				case n < 6:
 					tr.ab.Lane(1+r.IntN(2)).Steer(tr.b.via(3+r.IntN(3)), 0)
 				case n < 8:
@@ -36,7 +36,7 @@ func TestStreamOutlivesFaultsAsACrowdComesAndGoes(t *testing.T) {
 
 // nextTrain has a transfer of a crowd send a packet, and returns its datagrams.
 func (tr *transfer) nextTrain(n int) []datagram {
-	tr.ab.SetCrowded(true, tr.w.now)
+	tr.ab.SetCrowded(true)
 	tr.ab.Lane(1).Steer(tr.b.via(5), 0) // a new leg goes by trains from the start
 	tr.send(n, true)
 	return tr.w.take()

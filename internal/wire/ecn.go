@@ -36,8 +36,9 @@ const (
 	roomWithFeedback = 27
 )
 
+// hasFeedback reports whether the feedback must be written, if only so that Uncrowded can follow it.
 func (m *Report) hasFeedback() bool {
-	return slices.ContainsFunc(m.Progress, func(p Progress) bool { return p.ECNFeedback != ECNFeedback{} })
+	return m.Uncrowded || slices.ContainsFunc(m.Progress, func(p Progress) bool { return p.ECNFeedback != ECNFeedback{} })
 }
 
 // Room returns how many of m's entries, of both kinds together, fit a datagram on the narrowest path.

@@ -96,6 +96,17 @@ func TestLaneVectors(t *testing.T) {
 	}
 }
 
+func TestUncrowdedFollowsAReportsFeedback(t *testing.T) {
+	want := &Report{Sent: 2000, Delay: 180 * time.Millisecond, Uncrowded: true, Progress: []Progress{{Lane: 2}}}
+	b := want.Append(nil)
+	if text := hex.EncodeToString(b); text != "091200000000000007d00102"+strings.Repeat("00", 14+1+3)+"01" {
+		t.Errorf("it is %s", text)
+	}
+	if got, err := ParseLaneMessage(append(b, 0, 0)); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("it reads as %+v (%v)", got, err)
+	}
+}
+
 func TestAStreamsLengthFollowsAMarker(t *testing.T) {
 	want := Marker{Next: 6, StreamEnd: 1400}
 	b := want.Append(nil)

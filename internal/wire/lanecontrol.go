@@ -113,9 +113,11 @@ type Report struct {
 	// Sent is on the clock of Echo.Arrived.
 	Sent int64
 	// Delay is how much longer than usual both hosts may take to report or answer. A Probe's Report has none.
-	Delay    time.Duration
-	Progress []Progress
-	Echoes   []Echo
+	Delay time.Duration
+	// Uncrowded says that the Delay is only for lateness or for light traffic, so that transfers have the paths to themselves.
+	Uncrowded bool
+	Progress  []Progress
+	Echoes    []Echo
 }
 
 // LaneStep is what a LaneHandshake is.
@@ -202,7 +204,11 @@ func (m *Report) Append(b []byte) []byte {
 	if m.Delay == 0 {
 		return m.appendFields(append(b, kindReport))
 	}
-	return m.appendFields(append(b, kindDelayedReport, uint8(m.Delay/ReportDelayUnit)))
+	b = m.appendFields(append(b, kindDelayedReport, uint8(m.Delay/ReportDelayUnit)))
+	if m.Uncrowded {
+		return append(b, 1)
+	}
+	return b
 }
 
 func (m *Report) appendFields(b []byte) []byte {
@@ -272,6 +278,7 @@ func ParseLaneMessage(b []byte) (LaneMessage, error) {
 	case kindDelayedReport:
 		delay, report := time.Duration(c.u8())*ReportDelayUnit, c.report()
 		report.Delay, m = min(delay, MaxReportDelay), report
+		report.Uncrowded = delay > 0 && len(c.rest) > 0 && c.rest[0] == 1
 	case kindSummary:
 		m = &Summary{c.u32(), c.u8(), c.u64(), list(&c, func() LaneSummary {
 			b := c.u8()
