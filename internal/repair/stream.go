@@ -26,6 +26,9 @@ type Record struct {
 	ecn      uint8 // as it was read
 	queued   mono.Time
 	offset   uint64 // set when its first byte is sent
+	// If it has tcp data, that begins at seq. fills is as in holes.
+	seq        uint32
+	tcp, fills bool
 }
 
 // Copy makes a Record of p, which is s's packet or one cut from it. The segment size is as in a wire.PayloadHead.
@@ -46,6 +49,8 @@ func newRecord(s *offload.Super, b *Buffer, bytes []byte, segment int) Record {
 	binary.BigEndian.PutUint16(bytes, uint16(len(p)))
 	binary.BigEndian.PutUint16(bytes[2:], uint16(segment))
 	r := Record{buffer: b, bytes: bytes, segments: 1, width: s.SegmentLen(), ecn: packet.ECN(p)}
+	first, end := s.Sequence()
+	r.seq, r.tcp = first, first != end
 	if segment != 0 {
 		r.segments = s.Segments()
 	}
@@ -95,6 +100,7 @@ type Stream struct {
 	waiting      fifo[Record]
 	waitingBytes int
 	queue        window.Queue
+	holes        holes
 	// strictUntil is when the congestionMemory of its last drop ends.
 	strictUntil mono.Time
 	// slowed is when tooDeep last said so.
@@ -138,6 +144,7 @@ func (s *Stream) Push(r Record, now mono.Time) bool {
 		return false
 	}
 	r.queued, s.width = now, max(s.width, r.width)
+	s.holes.queue(&r)
 	s.waiting.push(r)
 	s.waitingBytes += len(r.bytes)
 	s.part = s.waitingBytes / len(s.subflows)
@@ -208,6 +215,7 @@ func (s *Stream) End() {
 // shed drops a packet of a stream that goes on.
 func (s *Stream) shed(r Record, now mono.Time) {
 	s.strictUntil = now.Add(congestionMemory)
+	s.holes.dropped(&r)
 	s.drop(r)
 }
 
@@ -321,6 +329,11 @@ func (s *Stream) take(b *Batch, sub *subflow, bytes, stride int, now mono.Time) 
 func (s *Stream) dequeue(sub *subflow, now mono.Time) {
 	r, w := s.waiting.pop(), &sub.Leg.Window
 	s.waitingBytes -= len(r.bytes)
+	s.holes.leave(&r, s.waiting.all())
+	if sub.Leg.pacing == byTrains && s.holes.blocks(&r, now) {
+		s.shed(r, now)
+		return
+	}
 	// A packet that will arrive no later than it would have by an idle leg has met no congestion.
 	waited := now.Sub(r.queued) + sub.Lag - s.maxLag
 	if len(s.subflows) > 1 {
