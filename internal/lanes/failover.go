@@ -41,6 +41,10 @@ func (f *failover) check(l *lane, now mono.Time) {
 	}
 	f.checkClasses(l, now)
 	f.manager.Carried(l.recentSent, l.recentLost)
+	// One search may meet only lossy or overflowing paths, and take that for usual. Others of the crowd have found better ones.
+	if f.host.lossyPaths.recent(now) && f.share.crowded() {
+		f.manager.Carried(f.share.total.sent, f.share.total.lost)
+	}
 	tolerance := f.manager.Tolerance()
 	if l.load.Bulk > 0 {
 		tolerance += f.share.usualLoss()
@@ -301,6 +305,9 @@ func (f *failover) leave(l *lane, to *path.Path, since, now mono.Time) {
 	l.AwaitUntil(l.unacked.oldest(l.settled, now).Add(min(from.RTT.Min, path.InitialRTT) + stallDrain))
 	f.migrate(l, to, string(fault), min(4*from.RTT.Variation, path.MaxAckDelay), now)
 	f.host.faultyPaths.found(now)
+	if fault == path.Lossy {
+		f.host.lossyPaths.found(now)
+	}
 	if fault != path.Silent {
 		f.host.stats.Searches++
 	}

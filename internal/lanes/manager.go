@@ -99,7 +99,7 @@ type host struct {
 	load  hostLoad
 	lag   hostLag
 	// faultyPaths counts lossy and narrow ones too.
-	deadPaths, faultyPaths deadPaths
+	deadPaths, lossyPaths, faultyPaths deadPaths
 	Options
 	candidates.Host
 	stats  Stats

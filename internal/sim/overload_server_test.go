@@ -84,10 +84,11 @@ func TestBusyServersClientsLeaveFaultyPaths(t *testing.T) {
 	}
 }
 
-// A change to path control redraws this seed.
+// On this seed one client's search meets so much loss that it takes 30% for usual.
 func TestEveryClientOfABusyServerLeavesALossyPathInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "crowd-leaves-a-lossy-path-late", newScene(t, 24).crowdLeavesTwoPaths(func(l *sim.Link) { l.Loss = 0.3 }))
+	s := newScene(t, 17)
+	s.check(s.crowdLeavesTwoPaths(func(l *sim.Link) { l.Loss = 0.3 }))
 }
 
 // crowdLeavesTwoPaths gives two paths a fault, and returns an error unless every transfer has left them in time.

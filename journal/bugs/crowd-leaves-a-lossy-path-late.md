@@ -1,11 +1,11 @@
-# Open: one of a crowd's transfers can stay on a lossy path for over 3 s
+# One of a crowd's transfers stayed on a lossy path for over 3 s
 
-> **Open: flows take over 3 s to resume.** In a busy server's crowd, a transfer can stay on a path that loses 30% for over 3 s. It is repaired meanwhile, and does not stall.
+**How it showed.** `TestBusyServersClientsLeaveFaultyPaths` found one transfer of 100 still on a path that lost 30%, on 3 to 10% of seeds. It was repaired meanwhile, and had stalled for about 0.2 s.
 
-**Cause.** A lane that sends [trains](../trains.md) tests its path only after a third lossy report, since one lost train is most of what it has lately sent. With no such wait, none of 24 seeds failed.
+**Cause.** Its search for a better path had met the two lossy ones, and sound ones that were overflowing with those who had already left. So it took that loss for usual, and its tolerance rose to 26 to 33%. As the others left, its path became the emptiest, and its weight rose to the bound of 20.
 
-**How often.** `TestBusyServersClientsLeaveFaultyPaths` failed for this on 6 seeds of 60, and after the last changes to trunks on 1 of 30. There the transfer had stalled for 0.2 s.
+**Fix.** For 10 s after any of a host's tunnels has left a lossy path, the usual loss of each in its crowd is at most twice the crowd's own. None of 90 seeds fails.
 
-**Tried.** `experiments/trains/second-lossy-report.patch` waits for only two reports, and took the 6 to 1. But with it a budget used only 77% of its trunk after rivals had left, where `TestABudgetHoldsItsOwnBesideTCPAndYieldsAfterwards` asks for 80. That was one seed, and was not traced.
+**Wrong guess.** We blamed the wait for a third lossy report, which a lane that sends [trains](../trains.md) makes before it tests its path. `experiments/trains/second-lossy-report.patch` took 6 failures in 60 to 1, by luck or by searching before the sound paths were full. With no wait at all after the first tunnel had left, 3 of 30 still failed.
 
 **Test.** `TestEveryClientOfABusyServerLeavesALossyPathInTime`.
