@@ -13,6 +13,7 @@ import (
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet"
 	"laneway/internal/packet/packettest"
+	"laneway/internal/train"
 	"laneway/internal/wire"
 )
 
@@ -32,6 +33,7 @@ type link struct {
 	Leg
 	share Share
 	acks  Acks
+	host  train.Host
 	now   mono.Time
 	seq   uint64
 }
