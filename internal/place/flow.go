@@ -45,12 +45,13 @@ type Flow struct {
 	// ahead is how far a light flow was then ahead of heavyByteRate, in bytes.
 	ahead             int
 	began, since, due mono.Time
+	early             mono.Time // until then it is repaired, though light
 	version           uint32
 	share             uint32 // its number among the light flows that have been dealt out
 	sent              uint8  // packets, up to exchangePackets
 	stream, opens     bool
 	precious          bool // see SetPrecious
-	early, wasHeavy   bool // see Placer.Repairable
+	wasHeavy          bool // see Placer.Repairable
 	bulk              bool // see CountBulk
 	unrepaired, mixed bool // see CountUnrepaired
 	relayedAcks       bool // see SetRelayedAcks

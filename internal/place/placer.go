@@ -220,20 +220,22 @@ func (p *Placer) Rushed(now mono.Time) bool { return now.Sub(mono.Time(p.rushAt.
 // Together their first flights would overflow the base's queue unrepaired, and CUBIC takes many seconds to recover from a loss so early.
 // Connections that come in such numbers that they are shared out as light flows are no parallel transfers.
 func (p *Placer) Foresee(f *Flow, now mono.Time) {
-	if f.heavy != nil || !f.opens || f.established(now) || p.light.Load() != nil {
+	// Where hosts are late, the handshake and the request may alone take over a second.
+	firstFlight := !f.established(now) || f.sent < exchangePackets
+	if f.heavy != nil || !f.opens || !firstFlight || p.light.Load() != nil {
 		return
 	}
-	if p.heldBack.Load() && p.Rushed(now) {
+	if p.heldBack.Load() && p.Rushed(now) && !f.established(now) {
 		f.CountBulk()
-	} else if !f.early && (f.precious || now < p.crowdExpected.Get()) {
-		f.early, f.due = true, 0
+	} else if f.early == 0 && (f.precious || now < p.crowdExpected.Get()) {
+		f.early, f.due = now.Add(heavyGrace), 0
 	}
 }
 
 // Repairable reports whether f is worth a stream: it is heavy, or a new connection that may meet a crowd. In a crowd a
 // transfer stays one however slow it gets, or a host with many connections would get round its share.
 func (p *Placer) Repairable(f *Flow, now mono.Time) bool {
-	return f.Heavy() || f.early && !f.established(now) || f.wasHeavy && p.crowded.Load()
+	return f.Heavy() || now < f.early || f.wasHeavy && p.crowded.Load()
 }
 
 // Place returns f's lane, and whether f has just turned heavy or made a rush.
