@@ -35,7 +35,7 @@ const (
 type load struct {
 	// Of the tunnels, some are carrying a transfer either way, some sending one, and some have theirs scheduled.
 	tunnels, carrying, sending, scheduled int
-	rate                        float64 // bytes a second, both ways
+	rate                                  float64 // bytes a second, both ways
 	// sent and lost count the latest datagrams.
 	sent, lost float64
 }

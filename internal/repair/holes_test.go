@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -8,7 +9,7 @@ import (
 // trickle lets a leg have a turn of one datagram twice a second, until a sequence number has left its stream's queue.
 func (l *link) trickle(s *Stream, seq uint32) time.Duration {
 	start := l.now
-	for s.waiting.len() > 0 && !(s.kept.len() > 0 && s.kept.all()[s.kept.len()-1].seq == seq) {
+	for slices.ContainsFunc(s.waiting.all(), func(r Record) bool { return r.seq == seq }) {
 		l.arriveAll()
 		l.Trains.Follow(1e6, 4200, true, 1300)
 		l.send(500 * ms)
