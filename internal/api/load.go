@@ -2,7 +2,7 @@ package api
 
 import "math"
 
-// Load is how hard this host worked in the last second. It is zero while the daemon is idle.
+// Load is how hard this host worked in the last second, or in up to ten if it is lightly loaded. It is zero while the daemon is idle.
 type Load struct {
 	Condition
 	CPUs    float64 `json:"cpus"`            // that the daemon used

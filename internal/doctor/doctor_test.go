@@ -61,6 +61,9 @@ func TestEachFaultGivesOneFindingWithItsFix(t *testing.T) {
 		{func(s *api.Status, _ *NIC) {
 			s.Host.Load.SuperPackets = api.SuperPackets{Rate: 2e5, MeanBytes: 4200, MinSegments: 2}
 		}, "short_super_packets", api.Warning, "tcp_min_tso_segs=32"},
+		{func(s *api.Status, n *NIC) {
+			n.NoUDPSegmentation, s.Host.Load.CPUs, s.Host.Load.Links = true, 3, []api.Link{{Name: n.Name, TxRate: 8e9}}
+		}, "jumbo_frames", api.Warning, "an MTU of 9000"},
 		{func(s *api.Status, _ *NIC) { s.Host.ReadBuffer = 212992 }, "socket_buffers", api.Warning, "net.core.wmem_max=33554432"},
 		{func(_ *api.Status, n *NIC) { n.Portless = []string{"udp4"} }, "nic_hash", api.Warning, "ethtool -N eth0 rx-flow-hash udp4 sdfn"},
 	} {

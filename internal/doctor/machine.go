@@ -26,6 +26,8 @@ type NIC struct {
 	Portless []string
 	// HashKnown says that the driver reports how it hashes.
 	HashKnown bool
+	// NoUDPSegmentation says that the kernel must cut its datagrams.
+	NoUDPSegmentation bool
 }
 
 // Examine makes every check but Clock, Kernel and Routes, and returns the passed ones too.
@@ -39,7 +41,7 @@ func examineNICs(h api.Host, nics []NIC) (found []api.Finding) {
 		if h.MTU > 0 {
 			found = append(found, mtu(h, nic))
 		}
-		found = append(found, hashing(nic))
+		found = slices.Concat(found, []api.Finding{hashing(nic)}, jumboFrames(h.Load, nic))
 	}
 	// A route's MTU is meant for the widest link, so the others need not carry it.
 	if len(nics) > 0 && h.RouteMTU > h.MTU {

@@ -106,7 +106,7 @@ const (
 )
 
 func describe(fd int, link *netlink.LinkAttrs, ipv6 bool) NIC {
-	nic := NIC{Name: link.Name, MTU: link.MTU, IPv6: ipv6}
+	nic := NIC{Name: link.Name, MTU: link.MTU, IPv6: ipv6, NoUDPSegmentation: featureOff(fd, link.Name, "tx-udp-segmentation")}
 	if rings, ok := askDriver(fd, link.Name, unix.ETHTOOL_GRXRINGS, 0); ok {
 		nic.Queues = int(rings)
 	}
@@ -132,12 +132,19 @@ func askDriver(fd int, name string, command, flow uint32) (data uint64, ok bool)
 		data          uint64
 		_             [176]byte
 	}
+	args := rxnfc{command: command, flow: flow}
+	ok = ethtool(fd, name, &args)
+	return args.data, ok
+}
+
+// ethtool reports whether the driver has answered in args, which begins with a command.
+func ethtool[T any](fd int, name string, args *T) bool {
 	request := struct {
 		name [unix.IFNAMSIZ]byte
-		args *rxnfc
+		args *T
 		_    [16]byte
-	}{args: &rxnfc{command: command, flow: flow}}
+	}{args: args}
 	copy(request.name[:unix.IFNAMSIZ-1], name)
 	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCETHTOOL, uintptr(unsafe.Pointer(&request)))
-	return request.args.data, errno == 0
+	return errno == 0
 }
