@@ -32,6 +32,8 @@ None is traced. Unless a line says otherwise, it was seen once or twice, and nob
 - With `--ms 20 --older released --faults gentle,pauses,paths,hosts`, its seed 9301 had 308 packets out of order from a Nebula after a restart, in one run of three. Seed 9302 stalled TCP through a Nebula relay for 35 s.
 - In one of about 450 runs of `TestALinkComesAndGoes/to_Nebula/silent` on starved cores, TCP from the Nebula stalled for 5.3 s. With 10 copies on five busy cores, 3 of 200 stalled for 3.2 to 4.7 s.
   The logs of one show a search that reached the backup after over a second, and moved 0.75 s later. Acknowledgements were lost for 2.2 s, and [the rest was TCP's timeout](bugs/tcp-stalls-with-nebula.md). With 3 copies, none of 60 failed, and UDP waited 0.5 s at most.
+  With 8 copies on four busy cores, 1 of 160 failed in the same way (seed 677859090). Nebula's log has it roam to the backup in three rounds of the search, 0.37 and 0.51 s apart, and the tunnel moved only after the third.
+  So our data kept to the dead link for 0.9 s after the backup first carried a probe. UDP resumed after 1.9 s, and one connection after 4.4. Why the first two rounds did not count was not traced.
 
 ## Found by reading
 
