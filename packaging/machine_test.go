@@ -107,7 +107,7 @@ func bootDebian(t *testing.T, l *lab.Lab, h *lab.Host) *machine {
 	m := &machine{Host: h, t: t}
 	t.Cleanup(func() {
 		if t.Failed() {
-			journal, _ := m.try("journalctl -u laneway -u laneway-guard -u laneway-fleet -n 40")
+			journal, _ := m.try("journalctl -u laneway -u laneway-guard -u laneway-fleet -u laneway-agent -n 40")
 			t.Logf("%s:\n%s", h.Name, journal)
 		}
 		_ = exec.Command("sh", "-c", `kill "$(cat "$0")"`, filepath.Join(cmd.Dir, "pid")).Run()

@@ -18,6 +18,7 @@ contents:
   - {src: packaging/laneway-guard.service, dst: /usr/lib/systemd/system/laneway-guard.service}
   - {src: packaging/laneway-fleet.service, dst: /usr/lib/systemd/system/laneway-fleet.service}
   - {src: packaging/laneway-fleet-files.service, dst: /usr/lib/systemd/system/laneway-fleet-files.service}
+  - {src: packaging/laneway-agent.service, dst: /usr/lib/systemd/system/laneway-agent.service}
   - {src: packaging/laneway.default, dst: /etc/default/laneway, type: config|noreplace}
   - {dst: /etc/laneway, type: dir, file_info: {mode: 0755}}
   - {src: "${STAGE}/laneway.8.gz", expand: true, dst: /usr/share/man/man8/laneway.8.gz}

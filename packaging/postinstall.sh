@@ -19,6 +19,7 @@ laneway() { runuser -u "${user:-root}" -- /usr/bin/laneway "$@" </dev/null; }
 # A first install starts nothing, since there is no configuration yet.
 [ -d /run/systemd/system ] || exit 0
 systemctl try-restart laneway-fleet.service || echo "laneway-fleet did not restart: see journalctl -u laneway-fleet" >&2
+systemctl try-restart laneway-agent.service || echo "laneway-agent did not restart: see journalctl -u laneway-agent" >&2
 pid=$(unit MainPID)
 [ "${pid:-0}" != 0 ] || exit 0
 # A handover starts no unit.

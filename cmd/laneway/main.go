@@ -4,15 +4,13 @@ package main
 import (
 	"os"
 	"runtime/debug"
-
-	"laneway/internal/cli"
 )
 
 // version is the changelog's latest, marked as a plain build. scripts/release sets another with -ldflags "-X main.version=...".
 var version = "0.2.0+dev"
 
 func main() {
-	os.Exit(cli.Main(version+commit(), os.Args[1:], os.Stdout, os.Stderr))
+	os.Exit(run(version + commit()))
 }
 
 // commit is the version's suffix for a build from a Git checkout, such as ".da8302b.dirty".

@@ -72,7 +72,7 @@ func (b *treeBuilder) dropNebulasBlocklist(file *node) {
 
 // dropExportedRules leaves the shared rules to the policy, if there is one. An export's would keep a port open that it has closed.
 func (f *File) dropExportedRules() {
-	if !f.isSet("fleet.policy") {
+	if !f.Sets("fleet.policy") {
 		return
 	}
 	for _, key := range []string{"firewall.inbound", "firewall.outbound"} {

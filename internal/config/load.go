@@ -158,13 +158,13 @@ func (f *File) fold(old legacy) {
 	if old.localRange.IsValid() && !slices.Contains(c.PreferredRanges, old.localRange) {
 		c.PreferredRanges = append(c.PreferredRanges, old.localRange)
 	}
-	if !f.isSet("punchy.punch") {
+	if !f.Sets("punchy.punch") {
 		c.Punchy.Punch = old.punch
 	}
-	if !f.isSet("punchy.respond") {
+	if !f.Sets("punchy.respond") {
 		c.Punchy.Respond = old.punchBack
 	}
-	c.Lanes.CountSet = f.isSet("lanes.count")
+	c.Lanes.CountSet = f.Sets("lanes.count")
 	c.Routines = cmp.Or(c.Routines, max(old.tunRoutines, old.listenRoutines))
 	if !old.udpOffloads {
 		c.Listen.GSO, c.Listen.GRO = false, false
@@ -183,7 +183,8 @@ func (f *File) fold(old legacy) {
 	}
 }
 
-func (f *File) isSet(key string) bool {
+// Sets reports whether the files give a key a value.
+func (f *File) Sets(key string) bool {
 	_, ok := f.found[key]
 	return ok
 }

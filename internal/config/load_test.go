@@ -129,7 +129,7 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 		t.Error(diff)
 	}
 	for _, s := range settings(f.Config) {
-		if !f.isSet(s.key) {
+		if !f.Sets(s.key) {
 			t.Errorf("testdata/full.yml does not set %s", s.key)
 		}
 	}

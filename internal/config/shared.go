@@ -160,15 +160,15 @@ func (f *File) With(s Shared, networks []netip.Prefix) (*File, Skipped, error) {
 		}
 		row.read(v)
 		switch {
-		case f.Config.Fleet.SharedRules && !f.isSet(key) && !slices.ContainsFunc(formerNames[key], f.isSet):
+		case f.Config.Fleet.SharedRules && !f.Sets(key) && !slices.ContainsFunc(formerNames[key], f.Sets):
 			ours[key].field.Set(row.field)
 			next.found[key] = v
 		case !reflect.DeepEqual(ours[key].field.Interface(), row.field.Interface()):
 			skipped.Own = append(skipped.Own, key)
 		}
 	}
-	cfg.Lanes.CountSet = next.isSet("lanes.count")
-	if !f.isSet("tun.unsafe_routes") {
+	cfg.Lanes.CountSet = next.Sets("lanes.count")
+	if !f.Sets("tun.unsafe_routes") {
 		cfg.Tun.UnsafeRoutes = withoutOwnLANs(cfg.Tun.UnsafeRoutes, networks)
 	}
 	next.validateStats(r)

@@ -11,7 +11,7 @@ import (
 // validate checks what no single key can show.
 func (f *File) validate(r *report) {
 	for _, key := range []string{"pki.ca", "pki.cert", "pki.key"} {
-		if !f.isSet(key) {
+		if !f.Sets(key) {
 			r.fail(f.Problem(key, "is missing: give a path or inline PEM"))
 		}
 	}

@@ -5,8 +5,6 @@ package mono
 import (
 	"math"
 	"time"
-
-	"golang.org/x/sys/unix" //nolint:depguard // this package is the one that reads the clock
 )
 
 // Time is nanoseconds on the monotonic clock. The zero Time is long before any
@@ -23,19 +21,6 @@ const (
 // origin is the zero of the kernel's monotonic clock, so that all processes of a host read the same Time. Peers
 // measure one-way delays against our readings, and would take a step at an upgrade for a queue.
 var origin = boot()
-
-// boot takes the earliest of a few estimates, since the thread may be preempted between the two readings of one.
-func boot() time.Time {
-	earliest := time.Now()
-	for range 4 {
-		var up unix.Timespec
-		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &up) // Linux always has it
-		if estimate := time.Now().Add(-time.Duration(up.Nano())); estimate.Before(earliest) {
-			earliest = estimate
-		}
-	}
-	return earliest
-}
 
 // Now reads the clock. Only drivers call it; state machines are given the time.
 func Now() Time { return Start + Time(time.Since(origin)) }

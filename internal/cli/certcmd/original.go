@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
 	"laneway/internal/safefile"
 )
 
@@ -16,17 +14,6 @@ import (
 // for itself: the format's version, an inode number and a time of birth. A copy made of hard links changes the first,
 // and one that is restored in place the second.
 const stampFile = "original.stamp"
-
-func stampOf(file string) (stamp string, _ error) {
-	for _, path := range []string{filepath.Dir(file), file} {
-		var st unix.Statx_t
-		if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &st); err != nil {
-			return "", &fs.PathError{Op: "statx", Path: path, Err: err}
-		}
-		stamp += fmt.Sprintf("1 %d %d.%09d\n", st.Ino, st.Btime.Sec, st.Btime.Nsec)
-	}
-	return stamp, nil
-}
 
 // restamp fails in a copy of the directory. Otherwise it makes a new stamp, so that a backup that is
 // copied over this directory is found out too. The caller holds the directory's lock.

@@ -7,11 +7,11 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"syscall"
 
 	"github.com/skip2/go-qrcode"
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"laneway/internal/safefile"
 )
@@ -81,7 +81,7 @@ func (o *outputs) write(cmd *cobra.Command) error {
 
 // createAll takes back what it has made if a file fails, or a signal asks it to stop.
 func (o *outputs) createAll(ctx context.Context, files []output) error {
-	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, unix.SIGTERM)
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if o.record != nil {
 		if err := o.record(); err != nil {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"laneway/internal/config"
 	"laneway/internal/pki"
@@ -56,11 +55,11 @@ func recordIssued(dir string, pem []byte) error {
 func dirsOf(paths []string) ([]string, error) {
 	names := map[[2]uint64]string{}
 	for _, path := range paths {
-		var stat unix.Stat_t
-		if err := unix.Stat(filepath.Dir(path), &stat); err != nil {
+		id, err := fileID(filepath.Dir(path))
+		if err != nil {
 			return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 		}
-		names[[2]uint64{stat.Dev, stat.Ino}] = filepath.Dir(path)
+		names[id] = filepath.Dir(path)
 	}
 	var dirs []string
 	for _, id := range slices.SortedFunc(maps.Keys(names), func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) }) {

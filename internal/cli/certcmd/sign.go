@@ -9,11 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/admin"
@@ -113,7 +113,7 @@ func (o *signOptions) record(cmd *cobra.Command, certs []cert.Certificate) error
 		return err
 	}
 	err = recordIssued(dir, []byte(pki.EncodeCerts(certs...)))
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
 		cmd.PrintErrf("warning: the certificate is not added to %s, so keep it for revocation: %v\n", issuedFile, err)
 		return nil
 	}

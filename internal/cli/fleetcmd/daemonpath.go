@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 
-	"laneway/internal/api"
 	"laneway/internal/config"
 )
 
@@ -21,11 +19,6 @@ const defaultHostDir = "/etc/laneway"
 type daemonPaths struct {
 	running []string
 	unit    string // what laneway.service would start from, or empty if there is none
-}
-
-func findDaemonPaths() daemonPaths {
-	shown, _ := exec.Command("systemctl", "show", "--property", "ExecStart,Environment,EnvironmentFiles", "laneway.service").Output() // empty without systemd
-	return daemonPaths{running: configsOf(api.Daemons(api.Dirs())), unit: unitConfig(string(shown), os.ReadFile)}
 }
 
 // configsOf leaves out a process that has ended, or is closed to this user.

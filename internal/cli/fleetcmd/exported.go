@@ -42,6 +42,10 @@ type exported struct {
 		Inbound  []exportedRule `yaml:"inbound,omitempty"`
 		Outbound []exportedRule `yaml:"outbound,omitempty"`
 	} `yaml:"firewall,omitempty"`
+	// Timers is for the agent.
+	Timers struct {
+		ConnectionAlive int `yaml:"connection_alive_interval,omitempty"`
+	} `yaml:"timers,omitempty"`
 	// LocalRange stops the releases that would misread Firewall.
 	LocalRange string `yaml:"local_range,omitempty"`
 	// Fleet is for a later join, since this file may replace the one that had the setting.

@@ -17,7 +17,6 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
-	"laneway/internal/api"
 	"laneway/internal/cli/certcmd"
 	"laneway/internal/config"
 	"laneway/internal/fleet/policy"
@@ -79,9 +78,7 @@ func (d *hostDir) check() error {
 	if err := d.read(); err != nil {
 		return fmt.Errorf("%s has a configuration that does not load, so correct or remove it: %w", d.path, err)
 	}
-	if pid, ok := api.DaemonAt(d.cfg.Control.Socket); ok {
-		d.daemons.running = append(d.daemons.running, configsOf([]int{pid})...)
-	}
+	d.daemons.running = append(d.daemons.running, configsAt(d.cfg.Control.Socket)...)
 	if err := d.daemons.checkReads(d.path); err != nil {
 		return err
 	}

@@ -45,13 +45,17 @@ machine give it with --token-file, or in ` + tokenVariable + `.`,
 		Args: arguments(0, 1, "one token"),
 		RunE: o.run,
 	}
+	cmd.Flags().StringVar(&o.dir, "dir", "", "where the configuration goes (default the daemon's or its unit's, or else "+defaultHostDir+")")
+	o.addFlags(cmd)
+	return cmd
+}
+
+func (o *joinOptions) addFlags(cmd *cobra.Command) {
 	f := cmd.Flags()
-	f.StringVar(&o.dir, "dir", "", "where the configuration goes (default the daemon's or its unit's, or else "+defaultHostDir+")")
 	f.BoolVar(&o.ownBlocklist, "own-blocklist", false, "join though the fleet lacks entries of this host's blocklist, which other hosts then ignore")
 	f.StringVar(&o.name, "name", "", "this host's name (default the token's, or else the hostname)")
 	f.StringVar(&o.tokenFile, "token-file", "", "read the token from this `PATH`, or from standard input for -")
 	f.DurationVar(&o.timeout, "timeout", 30*time.Second, "how long to keep trying while no authority answers")
-	return cmd
 }
 
 func (o *joinOptions) run(cmd *cobra.Command, args []string) error {

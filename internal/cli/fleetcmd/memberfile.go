@@ -147,7 +147,7 @@ func (s section) pinPolicy(pem string) {
 // dropExported leaves of an export only pki, as the host may have no other credentials, and may still run Nebula. The policy takes
 // the place of the rest, which would otherwise keep a port open or a lighthouse in use after the shared rules had dropped it.
 func (s section) dropExported() {
-	s.remove("static_host_map", "lighthouse", "listen", "relay", "firewall", "local_range", "x-ca", exportMark)
+	s.remove("static_host_map", "lighthouse", "listen", "relay", "firewall", "timers", "local_range", "x-ca", exportMark)
 }
 
 // keepStandIns is for an export's pki. It keeps only the credentials that have a digest, so that none hides a file which is installed later.

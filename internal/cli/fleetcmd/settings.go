@@ -35,7 +35,7 @@ func departures(s *protocol.Settings) (ways []string) {
 	case protocol.SettingsTrying, admin.SettingsPending:
 		return []string{"Has yet to confirm the settings"}
 	case admin.SettingsNotApplied:
-		return []string{"Does not apply settings, as it has not joined or its version is too old"}
+		return []string{"Does not apply settings, as it runs Nebula, has not joined or is too old"}
 	case protocol.SettingsApplied:
 	}
 	for what, keys := range map[string][]string{"Has its own ": s.Own, "Is too old for ": s.Unknown, "Needs a restart for ": s.NeedRestart} {

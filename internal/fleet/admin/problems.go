@@ -99,6 +99,9 @@ func (c *census) hostProblems(h HostStatus, row *store.Host) (found problems) {
 
 // skippedSections tells of a host whose program is older than part of the shared rules.
 func (c *census) skippedSections(h *store.Host, r *store.Report) (found problems) {
+	if r.Nebula { // which no upgrade would help
+		return nil
+	}
 	for _, section := range c.rules.Skipped(h.Current.Groups, r.Sections) {
 		found.add("not_applied", warning, "upgrade Laneway there", "Its version does not apply %q of the shared rules.", section)
 	}

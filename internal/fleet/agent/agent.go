@@ -56,6 +56,8 @@ type Options struct {
 	Version string
 	Log     *slog.Logger
 	Network protocol.Network
+	// ForNebula says that the Daemon is one. The agent then has no gossip, ledger or settings, so the fleet counts on it for none.
+	ForNebula bool
 }
 
 // Status says how well a host follows its fleet. An error is nil while all is well.
@@ -122,10 +124,12 @@ func New(o Options) *Agent {
 func (a *Agent) Run(ctx context.Context) {
 	following, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var all sync.WaitGroup
-	all.Go(func() { a.gossip(ctx) })
 	all.Go(func() { a.followAuthority(ctx) })
 	all.Go(func() { a.seekDirections(ctx) })
-	all.Go(func() { a.followSettings(ctx) })
+	if !a.ForNebula {
+		all.Go(func() { a.gossip(ctx) })
+		all.Go(func() { a.followSettings(ctx) })
+	}
 	go func() { all.Wait(); stop() }()
 	a.storeSoon() // the disk may lack a certificate that was renewed for this start, or a policy that was handed over
 	a.keepStored(following)

@@ -22,13 +22,13 @@ const renewalTime = 25 * time.Second
 var errNotRenewed = errors.New("the authority has no newer one: see 'laneway fleet status'")
 
 // RenewExpired asks the authority for a certificate if this host's ended while it was off, since
-// a daemon cannot start without one. Otherwise it returns s. Of the options it reads Dir, Version and Network.
+// a daemon cannot start without one. Otherwise it returns s. Of the options it reads Dir, Version, Network and ForNebula.
 func (s *State) RenewExpired(ctx context.Context, cfg *config.Config, m pki.Material, o Options) (*State, error) {
 	expired := s.expired()
 	if expired == nil {
 		return s, nil
 	}
-	r := &renewal{state: s, version: o.Version, witness: witness{dir: o.Dir, trouble: func(error) {}}}
+	r := &renewal{state: s, options: o, witness: witness{dir: o.Dir, excused: o.ForNebula, trouble: func(error) {}}}
 	var directed []config.HostPort
 	r.client = protocol.NewClient(s.dialer(cfg, o.Network, func() []config.HostPort { return append(r.state.authorities(cfg), directed...) }))
 	defer r.client.Close()
@@ -58,7 +58,7 @@ func (s *State) expired() error {
 // renewal syncs as a running host does, since the authority may first need this host's policy or ledger.
 type renewal struct {
 	state   *State
-	version string
+	options Options
 	client  *protocol.Client
 	witness witness
 }
@@ -87,7 +87,7 @@ func (r *renewal) run(ctx context.Context) error {
 }
 
 func (r *renewal) sync(ctx context.Context, wait bool) error {
-	report := r.state.report(r.version)
+	report := r.state.report(r.options)
 	report.Time, report.Wait = time.Now().UTC(), wait
 	r.witness.prepare(ctx, r.state)
 	update, err := r.witness.sync(ctx, r.client, r.state, report)

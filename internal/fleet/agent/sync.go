@@ -145,7 +145,7 @@ func (s *session) request(ctx context.Context, wait bool) (*policy.Signed, *prot
 	written := s.awaitWrite(ctx)
 	state, cfg, id := s.Daemon.InForce()
 	s.notACopy.Store(!s.witness.prepare(ctx, state))
-	r := state.report(s.Version)
+	r := state.report(s.Options)
 	r.Time, r.Settings = s.Now().UTC(), s.Daemon.Settings()
 	s.trying = r.Settings.State == protocol.SettingsTrying
 	if written != nil && written.state == state { // or else the next report follows soon
@@ -174,8 +174,12 @@ func describeOwn(own *policy.Own, barred policy.Holders) *policy.Own {
 	return own
 }
 
-func (s *State) report(version string) protocol.Sync {
-	return protocol.Sync{Certificate: s.certificate(), Header: s.Policy.Append(nil), Version: version, Sections: policy.KnownSections()}
+func (s *State) report(o Options) protocol.Sync {
+	r := protocol.Sync{Certificate: s.certificate(), Header: s.Policy.Append(nil), Version: o.Version, Nebula: o.ForNebula}
+	if !o.ForNebula {
+		r.Sections = policy.KnownSections()
+	}
+	return r
 }
 
 func (s *session) listProblems(ctx context.Context) {

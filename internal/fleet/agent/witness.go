@@ -24,6 +24,8 @@ const (
 // witness keeps the ledger of a host that the policy names as a lighthouse. While it cannot, the host syncs as any other does.
 type witness struct {
 	dir statedir.Dir
+	// excused says that the host keeps none, whatever the policy says.
+	excused bool
 	// trouble is told why the ledger cannot be kept, or nil.
 	trouble func(error)
 
@@ -32,12 +34,12 @@ type witness struct {
 }
 
 func (a *Agent) newWitness() witness {
-	return witness{dir: a.Dir, trouble: func(err error) { a.note(&a.status.Ledger, err, ledgerTrouble) }}
+	return witness{dir: a.Dir, excused: a.ForNebula, trouble: func(err error) { a.note(&a.status.Ledger, err, ledgerTrouble) }}
 }
 
 // prepare opens the ledger of a lighthouse, and reports whether that is a copy.
 func (w *witness) prepare(ctx context.Context, state *State) (copied bool) {
-	if w.ledger == nil && time.Since(w.failed) >= ledgerRetry && state.isLighthouse() {
+	if w.ledger == nil && !w.excused && time.Since(w.failed) >= ledgerRetry && state.isLighthouse() {
 		if err := w.open(ctx); err != nil {
 			w.fail(err)
 		}

@@ -112,7 +112,7 @@ func (a *authority) syncInRound(ctx context.Context, r *syncRequest) (*protocol.
 	r.visit.report(store.Report{
 		Host: r.host.ID, From: r.from.addr.String(), Version: r.Version, Serial: r.header.Serial, Stored: r.Stored, Problems: r.Problems, Own: r.Own,
 		Issuer: r.certs[0].Issuer(), Fingerprint: pki.Fingerprint(r.certs[len(r.certs)-1]), Expires: r.certs[0].NotAfter().UTC(),
-		SlowClock: !r.Time.IsZero() && time.Since(r.Time) > pki.ClockSlack, Sections: r.Sections, Settings: r.Settings,
+		SlowClock: !r.Time.IsZero() && time.Since(r.Time) > pki.ClockSlack, Nebula: r.Nebula, Sections: r.Sections, Settings: r.Settings,
 	})
 	r.visit.noteTime(r.Time)
 	r.from.conn.host, r.from.conn.synced = r.host.Current, time.Now()

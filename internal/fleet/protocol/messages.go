@@ -58,6 +58,8 @@ type Sync struct {
 	Stored   bool      `json:"stored"`
 	Version  string    `json:"version"`
 	Problems []Problem `json:"problems,omitempty"`
+	// Nebula says that the host runs that, and that this is from its agent.
+	Nebula bool `json:"nebula,omitempty"`
 	// Sections are those of the shared rules that the host's program applies.
 	Sections []policy.Section `json:"sections,omitempty"`
 	Settings Settings         `json:"settings,omitzero"`

@@ -107,6 +107,7 @@ type Report struct {
 	Fingerprint string             `json:"fingerprint"`
 	Expires     time.Time          `json:"expires"`
 	Problems    []protocol.Problem `json:"problems,omitempty"`
+	Nebula      bool               `json:"nebula,omitempty"`
 	Sections    []policy.Section   `json:"sections,omitempty"`
 	Settings    protocol.Settings  `json:"settings,omitzero"`
 	Own         *policy.Own        `json:"own,omitempty"`
