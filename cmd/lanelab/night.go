@@ -83,6 +83,8 @@ docs/lab.md explains the table. The exit status is 0 only if every promise was k
 	flags.IntVar(&o.Overloaded, "overload", 0, "render hosts of the second site whose daemons get 1% of a core")
 	flags.StringSliceVar(&f.killed, "kill", nil, "at that moment kill the first site's `filer` or lighthouse, and start it again after 1 s")
 	flags.IntVar(&o.Plain, "plain", 0, "endless transfers outside the tunnel, from the first site to each other")
+	flags.StringVar(&o.Guests, "guests", "", "add an interactive artist and an urgent connection, beside jobs of this `class`: normal, bulk, or none for no classes")
+	flags.Float64Var(&o.SiteCap, "cap", 0, "join the hosts to a fleet that caps each trunk at this `share` of its rate, which the limit ignores")
 	flags.IntVar(&o.Rendering, "rendering", 0, "busy loops on each of the render hosts' cores")
 	flags.BoolVar(&o.RealClients, "real-clients", false, "in the first phase, also copy files with rsync, rclone and smbclient")
 	flags.StringSliceVar(&o.Span.Machines, "machines", nil, "span several machines, which listen for each other at these `HOST:PORT`s; give all the same flags and --seed")

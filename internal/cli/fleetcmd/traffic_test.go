@@ -38,4 +38,5 @@ func TestABoostReplacesTheLast(t *testing.T) {
 	if r.run("boost", "render-1", "--for", "0"); len(r.policy().Boosts) > 0 {
 		t.Errorf("the policy still has %+v", r.policy().Boosts)
 	}
+	wantText(t, r.run("log"), `boost +render-1 at .*for 2h`)
 }

@@ -29,6 +29,7 @@ func (a Admin) Boost(ctx context.Context, host string, span time.Duration) (h *s
 			return fmt.Errorf("%d hosts have a boost already: give their group a rule in traffic.classes", maxBoosts)
 		}
 		until = now.Add(span).UTC()
+		tx.Log(store.Entry{Action: store.ActionBoost, Host: h.Current.Name, Address: h.Current.Addrs[0], Detail: "for " + span.String()})
 		return tx.MergeBoosts(store.Boosts{h.Current.Name: {Until: until, Changed: a.later(last.Changed)}}, now)
 	})
 	return h, until, head, err

@@ -37,10 +37,11 @@ const (
 	ActionBlock    Action = "block" // certificates that are not on record
 	ActionRules    Action = "rules"
 	ActionCA       Action = "ca"
+	ActionBoost    Action = "boost"
 )
 
 // Actions lists them.
-var Actions = []Action{ActionFound, ActionToken, ActionWithdraw, ActionJoin, ActionSign, ActionGroups, ActionRevoke, ActionBlock, ActionRules, ActionCA}
+var Actions = []Action{ActionFound, ActionToken, ActionWithdraw, ActionJoin, ActionSign, ActionGroups, ActionRevoke, ActionBlock, ActionRules, ActionCA, ActionBoost}
 
 // Entry is one change. "laneway fleet log --json" prints it, so fields are added but never renamed.
 type Entry struct {

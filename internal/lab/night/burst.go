@@ -34,7 +34,7 @@ func (f *farm) burst(ctx context.Context, b Burst, outage plan.Outage, events ..
 	var others errgroup.Group
 	others.Go(func() error { return f.watch(r, finished) })
 	others.Go(func() error { return f.followFilers(ctx, r, finished) })
-	for _, e := range slices.Concat(events, []event{f.profile}) {
+	for _, e := range slices.Concat(events, []event{f.profile, f.hostGuests}) {
 		others.Go(func() error { return e(ctx, r) })
 	}
 	var timed, all sync.WaitGroup

@@ -67,6 +67,7 @@ type farm struct {
 	servers []*traffic.Server
 	plain   []*traffic.Session // the transfers outside the tunnel
 	real    []realClient
+	alone   visit
 }
 
 func (o Options) jobs(b Burst) (jobs []plan.Job) {
@@ -180,6 +181,9 @@ func (f *farm) shapeTrunks() error {
 // prepare writes a node's config, and has its own cores take its packets.
 func (f *farm) prepare(n *node) (err error) {
 	cpus := f.cores.of(n.Host)
+	if f.isGuest(n) {
+		cpus = f.cores[otherServers]
+	}
 	// A render host calls before its daemon is up, and a server's may be killed.
 	whileDown := n.machine.KeepOverlay
 	if n.Role == plan.Render {
@@ -197,6 +201,7 @@ func (f *farm) prepare(n *node) (err error) {
 	case f.staysOnNebula(n.Host):
 		o.Binary, o.Settings = f.Nebula, nil
 	case n.software == laneway: // which runs untuned
+		o.Settings = f.classRules().With(o.Settings)
 	case n.Role == plan.Render:
 		o.Settings = lab.Tuned(cpus).With(lab.Small()).With(lab.Settings{"tun.cpu_affinity": nil}).With(o.Settings)
 	default:

@@ -79,7 +79,7 @@ func (f *farm) overload() (lift func() error, err error) {
 	}, nil
 }
 
-func (f *farm) hasFleet() bool { return f.Report != "" && f.Subject.Laneway }
+func (f *farm) hasFleet() bool { return (f.Report != "" || f.SiteCap > 0) && f.Subject.Laneway }
 
 // groups returns those of a node's certificate.
 func (f *farm) groups(n *node) []string {
@@ -138,7 +138,7 @@ func (f *farm) join(ctx context.Context, n *node, token string) error {
 }
 
 func (f *farm) saveFleetReport(ctx context.Context) error {
-	if !f.hasFleet() {
+	if !f.hasFleet() || f.Report == "" {
 		return nil
 	}
 	f.Progress("waiting for the hosts' summaries")

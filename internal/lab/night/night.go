@@ -70,7 +70,13 @@ func (f *farm) run(ctx context.Context) (records []*record, failures []string, e
 		return nil, nil, err
 	}
 	defer side.stop()
+	if err := f.setSiteCaps(ctx); err != nil {
+		return nil, nil, err
+	}
 	traffic.Sleep(ctx, f.Settle)
+	if err := f.visitAlone(ctx); err != nil {
+		return nil, nil, err
+	}
 	lift, err := f.overload()
 	if err != nil {
 		return nil, nil, err

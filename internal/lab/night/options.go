@@ -73,6 +73,11 @@ type Options struct {
 	// RealClients has a few render hosts also copy a file with rsync, rclone and smbclient, in the first burst.
 	RealClients bool
 
+	// Guests, if set, adds an artist and a rush. It is the jobs' class, or "none" for no classes at all.
+	Guests string
+	// SiteCap, if set, has the hosts join a fleet that caps each trunk at that share of its rate. The limit does not allow for it.
+	SiteCap float64
+
 	Trouble
 	Span Span
 
@@ -97,10 +102,12 @@ func (o Options) Validate() error {
 		return fmt.Errorf("the share of Nebulas is from 0 to 1, not %v", o.NebulaShare)
 	case o.Plain < 0 || o.Rendering < 0 || o.Settle < 0 || o.Patience <= 0:
 		return errors.New("counts and times cannot be negative, and the patience must be above 0")
+	case !(o.SiteCap >= 0) || o.SiteCap > 0 && !o.layout().alone():
+		return errors.New("a cap is a share above 0, and needs one machine")
 	case o.Profile && o.Keep == "":
 		return errors.New("profiles need a directory to be kept in")
 	}
-	if err := cmp.Or(o.checkSpan(), o.checkTrouble()); err != nil {
+	if err := cmp.Or(o.checkSpan(), o.checkTrouble(), o.checkGuests()); err != nil {
 		return err
 	}
 	return o.checkSize()

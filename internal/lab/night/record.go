@@ -21,6 +21,7 @@ type record struct {
 	Ran     map[plan.Host]time.Duration // by each daemon
 	Calls   []call
 	Copies  []Copy
+	Guests  *Guests
 }
 
 // worker is what counts as one machine among those that finish: a render host with all its jobs, or a filer with one.
@@ -50,7 +51,7 @@ type connection struct {
 
 // merge replaces r's measurements with those of all the machines, in their order.
 func (r *record) merge(machines []*record) {
-	all := record{burst: r.burst, outage: r.outage, Ran: map[plan.Host]time.Duration{}}
+	all := record{burst: r.burst, outage: r.outage, Guests: r.Guests, Ran: map[plan.Host]time.Duration{}}
 	for _, m := range machines {
 		all.Workers, all.Samples = append(all.Workers, m.Workers...), append(all.Samples, m.Samples...)
 		all.Calls, all.Copies = append(all.Calls, m.Calls...), append(all.Copies, m.Copies...)

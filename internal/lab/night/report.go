@@ -71,6 +71,8 @@ type Phase struct {
 
 	PlainMbit float64 `json:"plain_mbit,omitempty"` // of the transfers outside the tunnel, together, until Most
 	Copies    []Copy  `json:"copies,omitempty"`
+	Guests    *Guests `json:"guests,omitempty"`
+	Cap       *CapUse `json:"cap,omitempty"`
 }
 
 func (p Phase) isStart() bool { return p.Name == string(plan.Start) }

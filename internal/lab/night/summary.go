@@ -46,6 +46,7 @@ func (f *farm) summarise(r *record) Phase {
 	}
 	tail := len(r.Workers) * 9 / 10
 	p.Time, p.Tail, p.Busiest = timeSpent(r.Workers[:max(tail, 1)], uses), r.whyLast(r.Workers[tail:]), f.busiest(r, uses)
+	p.Guests, p.Cap = f.guestsOf(r, uses), f.capUse(uses)
 	r.countJobs(&p)
 	f.countCPU(r, &p)
 	r.countMachines(most, &p)

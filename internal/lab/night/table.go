@@ -98,6 +98,12 @@ func (r *Report) WriteTable(w io.Writer) error {
 	if r.Phases[1].PlainMbit > 0 {
 		all = append(all, row{"Plain traffic, Mbit/s", false, func(p Phase) string { return fmt.Sprintf("%.0f", p.PlainMbit) }})
 	}
+	if r.Phases[1].Guests != nil {
+		all = append(all, guestRows()...)
+	}
+	if r.Phases[1].Cap != nil {
+		all = append(all, capRow())
+	}
 	for _, row := range all {
 		cells := []string{row.name}
 		for _, p := range r.Phases {
