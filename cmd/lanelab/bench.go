@@ -62,7 +62,7 @@ A case of your own is named by its terms, as in net/paths=4,rtt=80ms,loss=0.01. 
 	}
 	flags := cmd.Flags()
 	flags.StringArrayVarP(&f.binaries, "binary", "b", []string{"laneway", "stock", "bare", "ideal"},
-		"what to measure: NAME=PATH, laneway (built from this tree), stock, a Nebula version, bare (no tunnel) or ideal (no tunnel, on the best paths); repeatable")
+		"what to measure: NAME=PATH, laneway (built from this tree), stock, a Nebula version, bare (no tunnel), ideal (no tunnel, on the best paths) or mptcp (no tunnel, 8 subflows); repeatable")
 	flags.StringArrayVar(&f.sets, "set", nil, "a config override, as [NAME:]KEY=VALUE; repeatable")
 	flags.IntVar(&f.seeds, "seeds", 5, "how many seeds to try")
 	flags.Uint64Var(&f.seed, "seed", 0, "the first seed, which the others follow (default fresh)")

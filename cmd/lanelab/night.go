@@ -207,6 +207,9 @@ func (f *nightFlags) resolve(cmd *cobra.Command) (o night.Options, subjects []ni
 		if s.Ideal {
 			return o, nil, errors.New("a night has no ideal: its limit takes that place")
 		}
+		if s.MPTCP {
+			return o, nil, errors.New("only bench has mptcp")
+		}
 		subjects = append(subjects, night.Subject{Name: s.Name, Binary: s.Binary, Laneway: s.Laneway, Settings: s.Settings})
 	}
 	return o, subjects, err

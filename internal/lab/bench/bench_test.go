@@ -191,3 +191,21 @@ func TestIdealFillsALeafAndSpineFabric(t *testing.T) {
 		t.Fatal(err, report)
 	}
 }
+
+func TestMPTCPSpreadsOneTransferOverSeveralPaths(t *testing.T) {
+	t.Parallel()
+	c := Case{Name: "subflows", duration: time.Second, lab: plain(32, 10*lab.Mbit, ms, 20*ms), workload: func(ctx context.Context, tr *trial) error {
+		if err := bulk(1)(ctx, tr); err != nil {
+			return err
+		}
+		counters, err := tr.net.Counters(lab.Forward)
+		if used := len(slices.DeleteFunc(counters, func(c lab.Counters) bool { return c.Delivered < 10_000 })); used < 3 {
+			t.Errorf("%d paths were used", used)
+		}
+		return err
+	}}
+	report, err := Run(t.Context(), Options{Cases: []Case{c}, Subjects: []Subject{{Name: "mptcp", MPTCP: true}}, Seeds: []uint64{1}, Progress: t.Output()})
+	if err != nil || report.Failures() > 0 {
+		t.Fatal(err, report)
+	}
+}

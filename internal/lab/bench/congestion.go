@@ -1,7 +1,11 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,6 +48,12 @@ func congestionCases() []Case {
 		steady("main-wan", "main, with a round trip of 40 ms", lab.Options{LargeBuffers: true, Path: lab.Path{Rate: pathRate, Delay: 20 * ms}}, eight),
 		farApart(steady("spread-warm", "8 BBR transfers on 8 × 100 Mbit/s that are 0 to 40 ms apart, with lanes already open", sites(ms), afterIdling(s, eight))),
 		{Name: "files80", About: "80 files of 8 MB, ten at once, on 8 × 100 Mbit/s, round trip 40 ms", lab: sites(40 * ms), noIdeal: true, workload: files{count: 80, atOnce: 10, size: 8e6}.run},
+		{Name: "files240", About: "240 files of 10 kB to 8 MB, eight at once, on 8 × 250 Mbit/s, round trip 40 ms", lab: plain(8, 250*lab.Mbit, 40*ms, 20*ms), noIdeal: true, workload: files{count: 240, atOnce: 8, least: 1e4, size: 8e6}.run},
+		{Name: "single-far", About: "1 transfer, unshaped, round trip 40 ms", duration: 6 * s, warmUp: 2 * s, lab: lab.Options{Path: lab.Path{Delay: 20 * ms}}, workload: bulk(1)},
+		{
+			Name: "single-farther", About: "1 transfer on 8 × 500 Mbit/s, round trip 150 ms", duration: 10 * s, warmUp: 3 * s,
+			lab: lab.Options{Path: lab.Path{Rate: 500 * lab.Mbit, Delay: 75 * ms, Queue: 20 * ms}}, workload: bulk(1),
+		},
 		{
 			Name: "recovery", About: "8 transfers on 8 × 20 Mbit/s; seven paths die for 3.5 s, and the time counts from their return", duration: 50 * s, warmUp: 5 * s,
 			lab: plain(8, 20*lab.Mbit, ms, 20*ms), workload: transfers{out: 8, beside: recovery}.run,
@@ -89,7 +99,17 @@ func throttled(ctx context.Context, t *trial) error {
 // files is a workload in which the second host fetches from the first, on a new connection for each file.
 type files struct {
 	count, atOnce int
-	size          int64
+	// Unless least is 0, the sizes are spread evenly from its logarithm to that of size.
+	least, size int64
+}
+
+// sizes returns them in a seed's order.
+func (w files) sizes(seed uint64) []int64 {
+	sizes, least := make([]int64, w.count), float64(cmp.Or(w.least, w.size))
+	for i, place := range rand.New(rand.NewPCG(seed, 0)).Perm(w.count) {
+		sizes[i] = int64(least * math.Pow(float64(w.size)/least, (float64(place)+0.5)/float64(w.count)))
+	}
+	return sizes
 }
 
 func (w files) run(ctx context.Context, t *trial) error {
@@ -103,16 +123,22 @@ func (w files) run(ctx context.Context, t *trial) error {
 	ctx, stop := context.WithTimeout(ctx, 5*time.Minute)
 	defer stop()
 	start := time.Now()
-	for i := range uint64(w.count) {
+	var bytes int64
+	var took atomic.Int64
+	for i, size := range w.sizes(t.seed) {
+		bytes += size
 		g.Go(func() error {
-			r := traffic.Pull(ctx, t.end(1), server.Addr, t.seed+i, w.size)
+			began := time.Now()
+			r := traffic.Pull(ctx, t.end(1), server.Addr, t.seed+uint64(i), size)
+			took.Add(int64(time.Since(began)))
 			return r.Err()
 		})
 	}
 	if t.check(g.Wait()); t.failure == nil {
-		seconds, bytes := time.Since(start).Seconds(), int64(w.count)*w.size
+		seconds := time.Since(start).Seconds()
 		t.recordGoodput(gbit(bytes, seconds), t.capacity(), bytes)
 		t.record("s to the end", seconds)
+		t.recordTime("mean ms", time.Duration(took.Load())/time.Duration(w.count))
 	}
 	return nil
 }

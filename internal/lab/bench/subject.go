@@ -18,12 +18,13 @@ type Subject struct {
 	Binary   string       `json:"binary,omitempty"` // empty for no tunnel
 	Laneway  bool         `json:"laneway"`          // runs untuned; anything else is tuned
 	Ideal    bool         `json:"ideal,omitempty"`  // no tunnel, and each flow is put on the best path
+	MPTCP    bool         `json:"mptcp,omitempty"`  // no tunnel, and each connection has subflows
 	Settings lab.Settings `json:"settings,omitempty"`
 }
 
 // ParseSubject reads NAME=PATH, or one of the names that need no path: "laneway"
 // (built from this source tree), "stock" (the latest Nebula), a Nebula version,
-// "bare" (no tunnel) or "ideal".
+// "bare" (no tunnel), "ideal" or "mptcp".
 func ParseSubject(text string) (s Subject, err error) {
 	name, path, hasPath := strings.Cut(text, "=")
 	switch {
@@ -31,8 +32,8 @@ func ParseSubject(text string) (s Subject, err error) {
 		if path, err = exec.LookPath(path); err == nil {
 			path, err = filepath.Abs(path)
 		}
-	case name == "bare" || name == "ideal":
-		return Subject{Name: name, Ideal: name == "ideal"}, nil
+	case name == "bare" || name == "ideal" || name == "mptcp":
+		return Subject{Name: name, Ideal: name == "ideal", MPTCP: name == "mptcp"}, nil
 	case name == "laneway":
 		path, err = binaries.Laneway()
 	case name == "stock":
@@ -40,7 +41,7 @@ func ParseSubject(text string) (s Subject, err error) {
 	case slices.Contains(binaries.Versions(), name):
 		path, err = binaries.Binary(name)
 	default:
-		err = fmt.Errorf("want NAME=PATH, laneway, Nebula, bare, ideal, or one of %s", strings.Join(binaries.Versions(), ", "))
+		err = fmt.Errorf("want NAME=PATH, laneway, Nebula, bare, ideal, mptcp, or one of %s", strings.Join(binaries.Versions(), ", "))
 	}
 	if err != nil {
 		return s, fmt.Errorf("binary %q: %w", text, err)

@@ -87,6 +87,9 @@ func (t *trial) run(ctx context.Context) (err error) {
 	if t.subject.Ideal {
 		t.placer = &placer{net: t.net, out: t.newAssignment(), in: t.newAssignment(), taken: sourcePorts{}}
 	}
+	if err := t.offerSubflows(ctx); err != nil {
+		return err
+	}
 	if err := t.startDaemons(); err != nil {
 		return err
 	}
@@ -204,7 +207,9 @@ func (t *trial) endFor(host int, light bool) traffic.Endpoint {
 		e.SourcePort = t.placer.sourcePorts(h, light)
 		return e
 	case t.subject.Binary == "":
-		return h.Bare()
+		e := h.Bare()
+		e.Multipath = t.subject.MPTCP
+		return e
 	case t.lab.IPv6:
 		return h.At(h.Overlay6)
 	}

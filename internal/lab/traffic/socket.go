@@ -109,7 +109,7 @@ func congestionControl(name string) func(_, _ string, raw syscall.RawConn) error
 
 func (e Endpoint) listenTCP(port uint16, congestion string) (ln *net.TCPListener, err error) {
 	config := net.ListenConfig{Control: congestionControl(congestion), KeepAlive: -1}
-	config.SetMultipathTCP(false)
+	config.SetMultipathTCP(e.Multipath)
 	err = e.do(func() error {
 		l, err := config.Listen(context.Background(), "tcp", netip.AddrPortFrom(e.Addr, port).String())
 		ln, _ = l.(*net.TCPListener)
@@ -120,11 +120,18 @@ func (e Endpoint) listenTCP(port uint16, congestion string) (ln *net.TCPListener
 
 func (e Endpoint) dialTCP(ctx context.Context, to netip.AddrPort, congestion string) (conn *net.TCPConn, err error) {
 	dialer := net.Dialer{Control: congestionControl(congestion), KeepAlive: -1}
+	dialer.SetMultipathTCP(e.Multipath)
 	err = e.do(func() (err error) {
 		conn, err = dialer.DialTCP(ctx, "tcp", e.source(unix.IPPROTO_TCP, to), to)
 		return err
 	})
-	return conn, err
+	if err != nil || !e.Multipath {
+		return conn, err
+	}
+	if used, err := conn.MultipathTCP(); !used {
+		return nil, errors.Join(errors.New("the connection has fallen back from MPTCP"), err, conn.Close())
+	}
+	return conn, nil
 }
 
 // mmsghdr is the kernel's struct of that name.

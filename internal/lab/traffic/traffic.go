@@ -23,6 +23,8 @@ type Endpoint struct {
 	Addr netip.Addr
 	// SourcePort, if set, picks the port of each flow that this end opens.
 	SourcePort func(protocol uint8, to netip.AddrPort) uint16
+	// Multipath makes its connections MPTCP's. One that falls back to TCP is an error.
+	Multipath bool
 }
 
 func (e Endpoint) source(protocol uint8, to netip.AddrPort) netip.AddrPort {
