@@ -35,8 +35,8 @@ type Settings struct {
 	Count, Limit int
 	// Always opens them without waiting for a heavy flow.
 	Always bool
-	// Streams is lanes.windows, and Stripe lanes.stripe.
-	Streams, Stripe bool
+	// Streams is lanes.windows, Stripe lanes.stripe, and EarlyAck lanes.early_ack.
+	Streams, Stripe, EarlyAck bool
 	// NATSessions is lanes.nat.sessions.
 	NATSessions int
 	// MTU returns the longest packet that the device may yield for a peer, and Allows says whether
@@ -48,7 +48,7 @@ type Settings struct {
 // SettingsOf reads a config, which must not change afterwards.
 func SettingsOf(cfg *config.Config, allows func([]netip.Addr, netip.Addr) bool) Settings {
 	c := cfg.Lanes
-	s := Settings{Count: c.Count, Limit: c.Count, Always: c.Open == config.OpenAlways, Streams: c.Windows, Stripe: c.Stripe, NATSessions: c.NAT.Sessions}
+	s := Settings{Count: c.Count, Limit: c.Count, Always: c.Open == config.OpenAlways, Streams: c.Windows, Stripe: c.Stripe, EarlyAck: c.EarlyAck, NATSessions: c.NAT.Sessions}
 	if !c.CountSet && c.Count > 0 {
 		s.Limit = wire.MaxLanes
 	}

@@ -9,7 +9,7 @@ func (k *driver) directStreams(now mono.Time) {
 			k.demand.crowdedUntil = now.Add(slowInterval) // as each change costs a leg what it has measured
 		}
 		k.tunnel.SetStreams(k.host.Streams && peer.Streams)
-		k.tunnel.Placer().SetKeepsStreams(k.host.Stripe)
+		k.tunnel.Placer().SetKeepsStreams(k.host.Stripe || k.host.EarlyAck)
 		k.tunnel.SetCrowded(now < k.demand.crowdedUntil)
 		if now < k.demand.crowdedUntil || k.delay.overloaded() {
 			k.tunnel.Placer().ExpectCrowd(now)
