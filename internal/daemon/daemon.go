@@ -47,6 +47,7 @@ type parts struct {
 	device      pump.Device
 	carrier     pump.Carrier
 	earlyAck    earlyAck
+	farPeers    *farPeers
 	control     *control
 	mesh        *mesh.Mesh      // for the control goroutine only
 	heir        *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
@@ -70,7 +71,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	_, _ = crand.Read(seed[:]) // it never fails
 	random := rand.New(rand.NewChaCha8(seed))
 
-	p := &parts{log: log, edge: edge, dns: dns.NewServer(log.Logger), names: make(chan string, maxWantedNames)}
+	p := &parts{log: log, farPeers: newFarPeers(), edge: edge, dns: dns.NewServer(log.Logger), names: make(chan string, maxWantedNames)}
 	p.hostNames.queries = make(chan plane.ServiceMessage, maxNameQueries)
 	p.gateways.notices = make(chan plane.ServiceMessage, maxLANNotices)
 	p.dns.SetHost(cfg, id)
@@ -138,6 +139,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		Resolve:     p.resolve,
 		Directions:  p.directions,
 		PeerChanged: func(peer *pki.Peer, up bool) {
+			p.farPeers.review(peer.Addrs[0])
 			if up {
 				p.dns.PeerUp(peer)
 				p.dns.WeighNamesakes(peer, func(peer *pki.Peer) (bool, error) { return p.mesh.IsSilent(peer.Addrs[0]), nil })
@@ -229,6 +231,7 @@ func (p *parts) resolve(name string) {
 
 func (p *parts) tunnelEnded(last mesh.PeerStatus, now mono.Time) {
 	p.lateSenders.add(last, now)
+	p.farPeers.review(last.Peer.Addrs[0])
 	if o := p.observer.Load(); o != nil && hasCarriedData(last) {
 		o.End(observedPeer(last, now), time.Now())
 	}

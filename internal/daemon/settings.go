@@ -278,6 +278,7 @@ func (s *settings) restartServices(ctx context.Context) []error {
 	watchers.Go(func() { p.followLinks(ctx, c.cfg) })
 	if p.edge.device != nil {
 		watchers.Go(func() { p.keepDevice(ctx) })
+		watchers.Go(func() { p.routeFarPeers(ctx) })
 	}
 	watchers.Go(func() { s.followGateways(ctx) })
 	if served := c.id.Newest().UnsafeNetworks(); len(served) > 0 && p.edge.device != nil {

@@ -91,6 +91,7 @@ type Device struct {
 
 	mu     sync.Mutex
 	routes []route // those that the kernel should have
+	peers  peerRoutes
 	// qdiscChecked says that the device has been seen with no default qdisc. One that was inherited stays, as changing it loses packets.
 	qdiscChecked bool
 }
@@ -119,7 +120,7 @@ func newDevice(opts Options, fds ...int) (*Device, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open netlink: %w", err)
 	}
-	d := &Device{netlink: handle, networks: opts.Networks}
+	d := &Device{netlink: handle, networks: opts.Networks, peers: peerRoutes{installed: map[netip.Addr]netlink.Route{}}}
 	for _, fd := range fds {
 		d.queues = append(d.queues, &Queue{fd: fd})
 	}

@@ -67,7 +67,8 @@ func (d *Device) KeepUp(ctx context.Context, report func(Repair)) {
 func (d *Device) concerns(m *syscall.NetlinkMessage, unsettled bool) bool {
 	switch m.Header.Type {
 	case unix.RTM_NEWROUTE, unix.RTM_DELROUTE:
-		return d.prefixes.Load().competes(destinationOf(m))
+		to, metric := destinationOf(m)
+		return metric != peerMetric && d.prefixes.Load().competes(to)
 	case unix.RTM_NEWADDR, unix.RTM_DELADDR:
 		return int(nl.DeserializeIfAddrmsg(m.Data).Index) == d.Index() || unsettled && m.Header.Type == unix.RTM_DELADDR
 	case unix.RTM_NEWLINK, unix.RTM_DELLINK: // IPv4 routes go with their link or source address, and have no event of their own
@@ -80,18 +81,21 @@ func (d *Device) concerns(m *syscall.NetlinkMessage, unsettled bool) bool {
 	return nic.ChangesForwarding(m)
 }
 
-func destinationOf(m *syscall.NetlinkMessage) netip.Prefix {
+func destinationOf(m *syscall.NetlinkMessage) (prefix netip.Prefix, metric int) {
 	header, to := nl.DeserializeRtMsg(m.Data), netip.IPv4Unspecified()
 	if header.Family == unix.AF_INET6 {
 		to = netip.IPv6Unspecified()
 	}
 	attrs, _ := syscall.ParseNetlinkRouteAttr(m)
 	for _, a := range attrs {
-		if a.Attr.Type == unix.RTA_DST {
+		switch a.Attr.Type {
+		case unix.RTA_DST:
 			to = toAddr(a.Value)
+		case unix.RTA_PRIORITY:
+			metric = int(nl.NativeEndian().Uint32(a.Value))
 		}
 	}
-	return netip.PrefixFrom(to, int(header.Dst_len))
+	return netip.PrefixFrom(to, int(header.Dst_len)), metric
 }
 
 // repair also reports whether some step has failed. No event says that such a one could now succeed.
@@ -123,6 +127,7 @@ func (d *Device) repair() (r Repair, failed bool) {
 			}
 		}
 		d.findConflicts(t, &faults)
+		_ = d.followTable(t) // which only tunes, and is tried again at the next look
 	}
 	if !d.qdiscChecked {
 		root, err := d.rootQdisc()

@@ -12,7 +12,7 @@ func (d *Device) Persistent() bool { return d.flags&unix.IFF_PERSIST != 0 }
 
 // Restore undoes, on a persistent device, the settings that Nebula does not know to
 // change. With our offloads on, it would read packets that have no checksum.
-// Addresses and routes stay, as they do after Nebula.
+// Addresses and the config's routes stay, as they do after Nebula.
 func (d *Device) Restore() error {
 	if !d.Persistent() || d.link == nil {
 		return nil
@@ -21,6 +21,7 @@ func (d *Device) Restore() error {
 	err := unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, 0)
 	// These only tune, and fail only where we could not set them.
 	_ = d.restoreDefaultQdisc()
+	d.removePeerRoutes()
 	_ = unix.IoctlSetPointerInt(fd, unix.TUNSETSTEERINGEBPF, -1)
 	if err != nil {
 		return fmt.Errorf("turn off the offloads of %s: %w", d.name, err)

@@ -59,6 +59,9 @@ type table struct {
 	configured []routeID
 	// inOverlay has the other links' routes for part of an overlay network.
 	inOverlay map[netip.Prefix]entry
+	// peers has the routes of SetFarPeers, and overlay all others for an overlay network or part of one.
+	peers   map[netip.Addr]netlink.Route
+	overlay []netlink.Route
 }
 
 func (d *Device) readTable() (*table, error) {
@@ -72,13 +75,20 @@ func (d *Device) readTable() (*table, error) {
 		})
 		return found, err
 	})
-	t := &table{entries: make(map[netip.Prefix][]entry, len(p.wanted)), inOverlay: map[netip.Prefix]entry{}}
+	t := &table{entries: make(map[netip.Prefix][]entry, len(p.wanted)), inOverlay: map[netip.Prefix]entry{}, peers: map[netip.Addr]netlink.Route{}}
 	for _, r := range routes {
 		prefix, e := toPrefix(r), entry{
 			nextHop: nextHop{r.Type, r.LinkIndex, toAddr(r.Gw)}, metric: r.Priority, mtu: r.MTU, advMSS: r.AdvMSS,
 			connected: r.Protocol == unix.RTPROT_KERNEL && r.Gw == nil, configured: r.Protocol == routeProtocol,
 		}
 		ours := e.link == d.Index()
+		if ours && e.configured && e.metric == peerMetric {
+			t.peers[prefix.Addr()] = r
+			continue
+		}
+		if p.overlay.LookupPrefix(prefix) {
+			t.overlay = append(t.overlay, r)
+		}
 		if ours && e.configured {
 			t.configured = append(t.configured, routeID{prefix, e.metric})
 		}
