@@ -34,6 +34,7 @@ func (b *backend) observe(ctx context.Context, sender *summary.Sender) {
 		looked, read time.Time
 	)
 	for timer := time.NewTimer(0); ; timer.Reset(gap) {
+		due := time.Now().Add(gap)
 		select {
 		case <-timer.C:
 		case <-ctx.Done():
@@ -55,7 +56,7 @@ func (b *backend) observe(ctx context.Context, sender *summary.Sender) {
 		}
 		if !mayBeBusy && now.Sub(read) < lightGap {
 			o.Idle(now)
-		} else if reading, err := b.read(ctx, recent); err == nil { // or the daemon is stopping
+		} else if reading, err := b.read(ctx, recent, due); err == nil { // or the daemon is stopping
 			busy, read = o.Take(reading), now
 		}
 		if busy {
@@ -66,13 +67,13 @@ func (b *backend) observe(ctx context.Context, sender *summary.Sender) {
 }
 
 // read asks the kernel nothing, and so costs far less than a snapshot.
-func (b *backend) read(ctx context.Context, recent uint64) (*observe.Reading, error) {
+func (b *backend) read(ctx context.Context, recent uint64, due time.Time) (*observe.Reading, error) {
 	p, cfg := b.parts, b.settings.current.Load().cfg
 	var unread []*pki.Peer
 	if err := p.control.call(ctx, func(mono.Time) { unread = p.mesh.Certificates() }); err != nil {
 		return nil, err
 	}
-	r := &observe.Reading{Recent: recent}
+	r := &observe.Reading{Recent: recent, Lag: time.Since(due)}
 	var some []mesh.PeerStatus
 	for certs := range slices.Chunk(unread, peersPerTurn) {
 		var now mono.Time

@@ -15,6 +15,9 @@ import (
 	"laneway/internal/lanes"
 )
 
+// A daemon that runs starvedLag late is short of CPU. Its Load may not say so, as one that gets almost none passes for idle.
+const starvedLag = 50 * time.Millisecond
+
 // Reading is a daemon at one time.
 type Reading struct {
 	// Host needs only its Time, Load, MTU and Punches.
@@ -23,6 +26,8 @@ type Reading struct {
 	Trunks []api.Trunk
 	// Recent is the bytes of all peers since the last call of Take or Idle. A peer's others are older.
 	Recent uint64
+	// Lag is how long after it was due the reading began.
+	Lag time.Duration
 }
 
 // Peer is one in a Reading.
@@ -76,11 +81,12 @@ func (o *Observer) Take(r *Reading) (busy bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := r.Host.Time
+	r.Host.Load.ShortOfCPU = r.Host.Load.ShortOfCPU || r.Lag >= starvedLag
 	for i := range r.Peers {
 		busy = o.count(r, &r.Peers[i]) || busy
 	}
 	if busy {
-		o.draft.Busy(o.read, now, r.Host.Load.ShortOfCPU)
+		o.draft.Busy(o.read, now, r.Host.Load.ShortOfCPU, r.Lag)
 	} else {
 		o.draft.Quiet()
 	}

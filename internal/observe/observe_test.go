@@ -85,6 +85,16 @@ func TestLimitsFollowTheVerdict(t *testing.T) {
 	}
 }
 
+func TestDaemonThatRunsLateIsShortOfCPU(t *testing.T) {
+	s := newScene()
+	s.send(1e5)
+	s.Lag = 400 * time.Millisecond
+	s.send(1e5)
+	if got, sent := s.summary(t); got.ShortOfCPU != time.Second || got.Lag != s.Lag/2 || sent.Limits[summary.SenderCPU] != time.Second {
+		t.Errorf("%+v", got)
+	}
+}
+
 func TestDeadAndSlowPathsCountOnce(t *testing.T) {
 	s := newScene()
 	s.peer.Moves = []api.Move{{Time: s.Host.Time, Reason: lanes.ReasonDead, From: "dead"}, {Time: s.Host.Time.Add(time.Second), Reason: "rekey"}}

@@ -28,7 +28,7 @@ func (h *host) transfer(bytes uint64) {
 	draft, began := &h.daemon.agent.Load().Summaries.Draft, time.Now()
 	time.Sleep(time.Second)
 	draft.Add(summary.Kind{}, &summary.Row{Bytes: bytes}, began, time.Now())
-	draft.Busy(began, time.Now(), false)
+	draft.Busy(began, time.Now(), false, 0)
 	draft.Quiet()
 }
 

@@ -93,7 +93,7 @@ func (f *farm) summarise(n int, to time.Time) (s summary.Summary, end time.Time)
 	s, end = summary.Summary{Span: busy, Busy: busy}, first.Add(busy)
 	s.Ongoing = end.Equal(to)
 	if h.overloaded {
-		s.ShortOfCPU = busy
+		s.ShortOfCPU, s.Lag = busy, 300*time.Millisecond
 	}
 	for far := range sites {
 		if far == n%sites {

@@ -56,8 +56,8 @@ func (r *Report) overload() []Finding {
 		return nil
 	}
 	return []Finding{{
-		"overloaded", "Short of CPU: " + some(r.Overloaded, func(o Overloaded) string {
-			return fmt.Sprintf("%s (for %s of its %s of transfers)", o.Name, Percent(o.ShortOfCPUSeconds/o.BusySeconds), units.Seconds(o.BusySeconds))
+		"overloaded", "Short of CPU during transfers: " + some(r.Overloaded, func(o Overloaded) string {
+			return fmt.Sprintf("%s (%s of %s, running %s late)", o.Name, Percent(o.ShortOfCPUSeconds/o.BusySeconds), units.Seconds(o.BusySeconds), units.Millis(o.LagMillis))
 		}) + ".",
 		"give the daemon there more cores or a higher priority (CPUWeight= in its unit), and run 'laneway doctor' to see that the offloads are on",
 	}}

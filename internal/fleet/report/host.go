@@ -27,7 +27,9 @@ type spell struct {
 	// They lie between from and to, on the axis.
 	from, to                float32
 	bytes, busy, shortOfCPU float32
-	lead                    lead
+	// lagged is the daemon's lag times busy.
+	lagged float32
+	lead   lead
 }
 
 // cause is what held back some traffic of a pair of sites, as one end saw it.
@@ -63,6 +65,7 @@ func (s *spell) add(more *spell) {
 	}
 	s.from, s.to = min(s.from, more.from), max(s.to, more.to)
 	s.bytes, s.busy, s.shortOfCPU = s.bytes+more.bytes, s.busy+more.busy, s.shortOfCPU+more.shortOfCPU
+	s.lagged += more.lagged
 	s.lead.add(more.lead)
 }
 
@@ -74,7 +77,7 @@ func (h *host) add(s *summary.Summary, bytes float64, main lead, slices []slice,
 		share := func(x float64) float32 { return float32(part.share * x) }
 		h.steps[part.step].add(&spell{
 			from: float32(part.from), to: float32(part.to), bytes: share(bytes), busy: share(s.Busy.Seconds()), shortOfCPU: share(s.ShortOfCPU.Seconds()),
-			lead: lead{main.cause, share(float64(main.seconds))},
+			lagged: share(s.Lag.Seconds() * s.Busy.Seconds()), lead: lead{main.cause, share(float64(main.seconds))},
 		})
 	}
 }
@@ -108,9 +111,10 @@ func (b *builder) overloaded(hosts []*host) []Overloaded {
 			}
 		}
 		if all := total(h.steps); short >= leastShort {
-			found = append(found, Overloaded{h.name, b.sites.names[h.site], rounded(float64(all.busy)), rounded(float64(all.shortOfCPU))})
+			found = append(found, Overloaded{h.name, b.sites.names[h.site], rounded(float64(all.busy)), rounded(float64(all.shortOfCPU)), rounded(float64(1000 * all.lagged / all.busy))})
 		}
 	}
-	slices.SortStableFunc(found, func(a, b Overloaded) int { return cmp.Compare(b.ShortOfCPUSeconds, a.ShortOfCPUSeconds) })
+	harm := func(o Overloaded) float64 { return o.ShortOfCPUSeconds * (1 + o.LagMillis) }
+	slices.SortStableFunc(found, func(a, b Overloaded) int { return cmp.Compare(harm(b), harm(a)) })
 	return found
 }

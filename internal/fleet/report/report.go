@@ -111,6 +111,8 @@ type Overloaded struct {
 	Site              string  `json:"site"`
 	BusySeconds       float64 `json:"busy_seconds"`
 	ShortOfCPUSeconds float64 `json:"short_of_cpu_seconds"`
+	// LagMillis is how late it ran while it had transfers, on average.
+	LagMillis float64 `json:"lag_ms"`
 }
 
 // Silent is a host that sent no summary.

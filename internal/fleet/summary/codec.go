@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// A summary is a protobuf message, so fields that a reader does not know are skipped. Times are in ticks, and a queue in queueTicks.
+// A summary is a protobuf message, so fields that a reader does not know are skipped. Times are in ticks, and a queue or lag in queueTicks.
 const tick, queueTick = 100 * time.Millisecond, 100 * time.Microsecond
 
 // The fields of a Summary.
@@ -20,6 +20,7 @@ const (
 	inboundField
 	outboundField
 	ongoingField
+	lagField
 )
 
 // The fields of a Row.
@@ -102,6 +103,7 @@ func (s *Summary) Append(b []byte) []byte {
 	b = AppendNumber(b, busyField, ticks(s.Busy, tick))
 	b = AppendNumber(b, shortOfCPUField, ticks(s.ShortOfCPU, tick))
 	b = AppendNumber(b, ongoingField, protowire.EncodeBool(s.Ongoing))
+	b = AppendNumber(b, lagField, ticks(s.Lag, queueTick))
 	var row []byte
 	for i := range s.Rows {
 		field := inboundField
@@ -153,6 +155,8 @@ func (s *Summary) Parse(b []byte) (err error) {
 			s.Busy = duration(f.Value, tick)
 		case shortOfCPUField:
 			s.ShortOfCPU = duration(f.Value, tick)
+		case lagField:
+			s.Lag = duration(f.Value, queueTick)
 		case ongoingField:
 			s.Ongoing = protowire.DecodeBool(f.Value)
 		case inboundField, outboundField:
@@ -164,7 +168,7 @@ func (s *Summary) Parse(b []byte) (err error) {
 		}
 	}
 	s.Busy = min(s.Busy, s.Span)
-	s.ShortOfCPU = min(s.ShortOfCPU, s.Busy)
+	s.ShortOfCPU, s.Lag = min(s.ShortOfCPU, s.Busy), min(s.Lag, s.Busy)
 	return err
 }
 

@@ -35,6 +35,9 @@ type Draft struct {
 	first, last, firstBusy, lastBusy time.Time
 	busy, shortOfCPU                 time.Duration
 	rows                             map[rowKey]*draftRow
+	// lags is the sum over the busy readings.
+	lags     time.Duration
+	readings int
 	// ongoing says that the last reading had a transfer, and toldOngoing that the last summary said so.
 	ongoing, toldOngoing bool
 }
@@ -85,13 +88,14 @@ func (d *Draft) Add(kind Kind, r *Row, from, to time.Time) {
 }
 
 // Busy says that the host had a transfer between two readings. It follows the Add of that.
-func (d *Draft) Busy(from, to time.Time, shortOfCPU bool) {
+func (d *Draft) Busy(from, to time.Time, shortOfCPU bool, lag time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.busy == 0 {
 		d.firstBusy = from
 	}
 	d.lastBusy, d.busy, d.ongoing = to, d.busy+to.Sub(from), true
+	d.lags, d.readings = d.lags+lag, d.readings+1
 	if shortOfCPU {
 		d.shortOfCPU += to.Sub(from)
 	}
@@ -104,7 +108,7 @@ func (d *Draft) Quiet() {
 	d.ongoing = false
 }
 
-func (d *Draft) reset() { d.rows, d.busy, d.shortOfCPU = nil, 0, 0 }
+func (d *Draft) reset() { d.rows, d.busy, d.shortOfCPU, d.lags, d.readings = nil, 0, 0, 0, 0 }
 
 func (d *Draft) hasNews() bool {
 	d.mu.Lock()
@@ -127,7 +131,7 @@ func (d *Draft) Take(now time.Time) (encoded []byte, end time.Time) {
 	}
 	rows := slices.SortedFunc(maps.Values(d.rows), func(a, b *draftRow) int { return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), a.Peer.Compare(b.Peer)) })
 	for kept := min(len(rows), maxRows-2); ; kept-- {
-		s := Summary{Span: end.Sub(start), Busy: d.busy, ShortOfCPU: d.shortOfCPU, Ongoing: d.ongoing, Rows: keep(rows, kept)}
+		s := Summary{Span: end.Sub(start), Busy: d.busy, ShortOfCPU: d.shortOfCPU, Lag: d.lags / time.Duration(max(d.readings, 1)), Ongoing: d.ongoing, Rows: keep(rows, kept)}
 		if encoded = s.Append(encoded[:0]); len(encoded) <= MaxSize {
 			return encoded, end
 		}

@@ -23,6 +23,8 @@ type Summary struct {
 	Span time.Duration
 	// Busy is how long it had a transfer, and ShortOfCPU for how much of that its daemon waited for a core.
 	Busy, ShortOfCPU time.Duration
+	// Lag is how late the daemon ran meanwhile, on average.
+	Lag time.Duration
 	// Ongoing says that it still had one as it sent this. Another summary then follows as soon as may be.
 	Ongoing bool
 	Rows    []Row

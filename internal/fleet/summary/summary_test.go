@@ -14,7 +14,7 @@ import (
 var compared = cmp.Options{cmpopts.EquateComparable(netip.Addr{}), cmpopts.EquateEmpty()}
 
 func example() Summary {
-	return Summary{Ongoing: true, Span: time.Minute, Busy: 40 * time.Second, ShortOfCPU: 1500 * time.Millisecond, Rows: []Row{
+	return Summary{Ongoing: true, Lag: time.Second, Span: time.Minute, Busy: 40 * time.Second, ShortOfCPU: 1500 * time.Millisecond, Rows: []Row{
 		{Peer: netip.MustParseAddr("10.76.0.9"), Outbound: true, Bytes: 1 << 40, Packets: 7, Lost: 1, Queue: 6300 * time.Microsecond, Paths: Paths{Dead: 2, DeadPath: ":1->192.0.2.1:2"}},
 		{Peer: netip.MustParseAddr("fd00::1"), Limits: [NumLimits]time.Duration{Other: time.Second, FullTrunk: time.Hour}, Paths: Paths{Timed: 9, Slow: 2, Recovered: 1, SlowRate: 3, UsualRate: 40, SlowPath: "relay"}},
 	}}
@@ -45,8 +45,8 @@ func TestDraftOfAHubFitsAndKeepsEveryByte(t *testing.T) {
 		}
 		d.Add(Kind{Groups: fmt.Sprint(i)}, &row, now.Add(-time.Minute), now)
 	}
-	d.Busy(now.Add(-9*time.Second), now.Add(-7*time.Second), true)
-	d.Busy(now.Add(-4*time.Second), now.Add(-3*time.Second), false)
+	d.Busy(now.Add(-9*time.Second), now.Add(-7*time.Second), true, 0)
+	d.Busy(now.Add(-4*time.Second), now.Add(-3*time.Second), false, 0)
 	encoded, end := d.Take(now)
 	var s Summary
 	if err := s.Parse(encoded); err != nil {
@@ -78,7 +78,7 @@ func TestDraftThatNobodyTakesBeginsAgain(t *testing.T) {
 	at := time.Now()
 	for range 3 * MaxAge / time.Minute {
 		d.Add(Kind{}, &Row{Bytes: 1}, at, at.Add(time.Minute))
-		d.Busy(at, at.Add(time.Minute), false)
+		d.Busy(at, at.Add(time.Minute), false, 0)
 		at = at.Add(time.Minute)
 	}
 	var s Summary
