@@ -10,8 +10,12 @@ import (
 const (
 	// MaxLater is the longest that a caller is told to wait. Most of its handshake's time-out has then passed.
 	MaxLater = 4 * time.Second
-	// usualJobTime stands in until jobs have been timed.
+	// Jobs are timed as if priorJobs of usualJobTime had come first. The first real ones are slow, as a crowd
+	// is being told "later" meanwhile, and by those alone it would be booked for long after the queue has emptied.
 	usualJobTime = 200 * time.Microsecond
+	priorJobs    = 1024
+	// No caller comes back before a quarter of the queue has gone, or maxRoomWait has.
+	maxRoomWait = 500 * time.Millisecond
 	// maxBooked bounds the callers whose times are remembered.
 	maxBooked = 1 << 16
 )
@@ -47,14 +51,15 @@ func (g *Gate) Book(caller wire.Index, now mono.Time) time.Duration {
 	if at := b.times[caller]; at > now {
 		return at.Sub(now)
 	}
-	jobTime := usualJobTime
-	if b.done > 0 {
-		jobTime = now.Sub(b.busySince) / time.Duration(b.done)
+	latest, jobTime := usualJobTime, usualJobTime
+	if busy := now.Sub(b.busySince); b.done > 0 {
+		latest, jobTime = busy/time.Duration(b.done), (busy+priorJobs*usualJobTime)/time.Duration(b.done+priorJobs)
 	}
+	roomIn := min(latest*time.Duration(g.strangerCount)/4, maxRoomWait)
 	if b.last <= now || len(b.times) == maxBooked {
 		b.times = map[wire.Index]mono.Time{}
 	}
-	b.last = max(b.last.Add(jobTime*3/4), now.Add(jobTime*time.Duration(g.strangerCount)/4))
+	b.last = max(b.last.Add(jobTime*3/4), now.Add(roomIn))
 	b.times[caller] = min(b.last, now.Add(MaxLater))
 	return b.times[caller].Sub(now)
 }
