@@ -175,7 +175,10 @@ type Tun struct {
 	UseSystemRouteTable        bool
 	SystemRouteTableBufferSize int
 	TSO, USO                   bool // tun.use_offloads is folded in
-	Steering                   bool // choose each packet's queue with an eBPF program
+	// TunnelGSO takes a third or more off the CPU of what VXLAN or Geneve sends through the device. It is off because the device then
+	// has a header that older builds cannot read, so they cannot take it over. Turn it on where containers send so. See journal/tunnel-gso.md.
+	TunnelGSO bool
+	Steering  bool // choose each packet's queue with an eBPF program
 }
 
 // Route gives part of the overlay its own MTU.

@@ -91,7 +91,7 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 		Punchy: Punchy{true, true, 2 * time.Second, 3 * time.Second, true},
 		Relay:  Relay{Relays: []netip.Addr{ip("10.0.0.2")}, TCPListen: ":443", TCPRemotes: map[netip.Addr][]HostPort{ip("10.0.0.2"): {{"relay.example.org", 443}}}},
 		Tun: Tun{
-			Dev: "lw0", MTU: 1440, TxQueue: 5000, DropMulticast: true,
+			Dev: "lw0", MTU: 1440, TxQueue: 5000, DropMulticast: true, TunnelGSO: true,
 			Routes: []Route{{cidr("10.0.0.0/25"), 8800}},
 			UnsafeRoutes: []UnsafeRoute{
 				{cidr("172.16.0.0/24"), []Gateway{{ip("10.0.0.9"), 1}}, 0, 0, true},

@@ -72,5 +72,5 @@ func (n *node) isZero() bool {
 // isOwnKey reports whether only Laneway reads a key, so that Nebula's habits need not bind it.
 func isOwnKey(key string) bool {
 	return strings.HasPrefix(key, "lanes.") || strings.HasPrefix(key, "control.") || strings.HasPrefix(key, "fleet.") || strings.HasPrefix(key, "state.") ||
-		slices.Contains([]string{"listen.ecn", "listen.dscp", "listen.gso", "listen.gro", "tun.tso", "tun.uso", "tun.steering", "stats.peers"}, key)
+		slices.Contains([]string{"listen.ecn", "listen.dscp", "listen.gso", "listen.gro", "tun.tso", "tun.uso", "tun.tunnel_gso", "tun.steering", "stats.peers"}, key)
 }

@@ -107,6 +107,7 @@ func settings(c *Config) []setting {
 		fixed("tun.use_system_route_table_buffer_size", &c.Tun.SystemRouteTableBufferSize, soft(natural)),
 		fixed("tun.tso", &c.Tun.TSO, boolean),
 		fixed("tun.uso", &c.Tun.USO, boolean),
+		fixed("tun.tunnel_gso", &c.Tun.TunnelGSO, boolean),
 		fixed("tun.steering", &c.Tun.Steering, boolean),
 
 		fixed("userspace.enabled", &c.Userspace.Enabled, boolean),

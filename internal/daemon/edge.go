@@ -208,6 +208,9 @@ func (e *edge) describe(h *api.Host, cfg *config.Config) {
 		api.Offload{Key: "tun.uso", Allowed: cfg.Tun.USO, On: device.USO, Why: device.WhyNoUSO},
 		api.Offload{Key: "tun.steering", Allowed: cfg.Tun.Steering, On: device.Steering, Why: device.WhyNoSteering},
 	)
+	if cfg.Tun.TunnelGSO { // few hosts have a use for it
+		h.Offloads = append(h.Offloads, api.Offload{Key: "tun.tunnel_gso", Allowed: true, On: device.TunnelGSO, Why: device.WhyNoTunnelGSO})
+	}
 }
 
 // addDrops counts what the kernel discarded because the data path did not read it in time.

@@ -74,6 +74,10 @@ func (s *succession) abort(why error) {
 
 // boundSettings are those that the descriptors and session keys were made with.
 func boundSettings(cfg *config.Config, id *pki.Identity) map[string]string {
+	tso := fmt.Sprint(cfg.Tun.TSO)
+	if cfg.Tun.TunnelGSO { // an older process must refuse such a device, and knows only this key
+		tso += ", with tunnels"
+	}
 	return map[string]string{
 		"cipher":                   fmt.Sprint(cfg.Cipher),
 		"control.socket":           cfg.Control.Socket,
@@ -87,7 +91,8 @@ func boundSettings(cfg *config.Config, id *pki.Identity) map[string]string {
 		"tun.dev":                  cfg.Tun.Dev,
 		"tun.disabled":             fmt.Sprint(cfg.Tun.Disabled || cfg.Userspace.Enabled), // which an older process knows
 		"tun.steering":             fmt.Sprint(cfg.Tun.Steering),
-		"tun.tso":                  fmt.Sprint(cfg.Tun.TSO),
+		"tun.tso":                  tso,
+		"tun.tunnel_gso":           fmt.Sprint(cfg.Tun.TunnelGSO),
 		"tun.tx_queue":             fmt.Sprint(cfg.Tun.TxQueue),
 		"tun.uso":                  fmt.Sprint(cfg.Tun.USO),
 		"userspace.enabled":        fmt.Sprint(cfg.Userspace.Enabled),

@@ -91,6 +91,8 @@ func offloadFix(key string) string {
 	switch key {
 	case "tun.steering":
 		return "give the daemon CAP_BPF: add AmbientCapabilities=CAP_BPF with 'systemctl edit laneway'"
+	case "tun.tunnel_gso":
+		return "run Linux 6.17 or later, with tun.tso on"
 	case "listen.gso":
 		return "ethtool -K INTERFACE tx-checksum-ip-generic on, then run: systemctl restart laneway"
 	}

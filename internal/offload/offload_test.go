@@ -244,6 +244,7 @@ func FuzzSuper(f *testing.F) {
 		tcp := packettest.TCP(ends[0], ends[1], packettest.Segment{Flags: packet.ACK, Payload: noise(50)})
 		f.Add(offloadtest.Super(tcp, 20), true)
 		f.Add(offloadtest.Super(tcp, 0), false)
+		f.Add(tunnelRead(ends[0], ends[1], noise(22), offloadtest.Super(tcp, 20), true), false)
 		f.Add(offloadtest.Super(packettest.UDP(ends[0], ends[1], noise(50)), 20), false)
 	}
 	f.Fuzz(func(t *testing.T, read []byte, bare bool) {

@@ -22,6 +22,9 @@ type Super struct {
 	start, offset int
 	// seeded says that a super-packet's checksum must be built on the kernel's sum of the pseudo-header.
 	seeded bool
+	// inner is where the inner IP header of a tunnel's super-packet begins, or else 0. The Cutter finishes its checksums, of which the outer is optional.
+	inner       int
+	outerSummed bool
 }
 
 // Parse reads b, which starts with the virtio header, and keeps it.
@@ -34,7 +37,7 @@ func (s *Super) Parse(b []byte) error {
 	if err := packet.Parse(s.Data, &s.Info); err != nil {
 		return err
 	}
-	s.headers, s.segment = 0, 0
+	s.headers, s.segment, s.inner = 0, 0, 0
 	s.unsummed, s.start, s.offset = v.flags&needsChecksum != 0, int(v.checksumStart), int(v.checksumOff)
 	if s.unsummed && s.start+s.offset+2 > len(s.Data) {
 		return ErrOffload
@@ -43,11 +46,14 @@ func (s *Super) Parse(b []byte) error {
 		return nil
 	}
 	s.headers, s.segment = headersLen(s.Data, &s.Info), int(v.segment)
+	if v.gso&gsoTunnel != 0 {
+		s.headers = s.parseTunnel(v)
+	}
 	if s.headers == 0 || s.segment == 0 || s.headers == len(s.Data) {
 		return ErrOffload
 	}
 	s.seeded = s.unsummed && hasOptions(&s.Info)
-	s.unsummed, s.start, s.offset = true, s.Info.L4, checksumOffset(s.Info.Proto)
+	s.unsummed, s.start, s.offset = s.inner == 0, s.Info.L4, checksumOffset(s.Info.Proto)
 	return nil
 }
 
@@ -129,12 +135,16 @@ type Cutter struct {
 	template []byte
 	done     int
 	bare     bool
+	inner    packet.Info // of a tunnel's super-packet
 }
 
 // Reset starts on s. If bare, checksums are left unfinished.
 func (c *Cutter) Reset(s *Super, bare bool) {
 	c.super, c.done, c.bare = s, 0, bare
 	c.template = append(c.template[:0], s.Data[:s.headers]...)
+	if s.inner != 0 {
+		_ = packet.Parse(s.Data[s.inner:], &c.inner) // as Super.Parse has
+	}
 }
 
 // Next returns the next packet. It may be called Segments times.
@@ -156,14 +166,21 @@ func (c *Cutter) Take(n int) []byte {
 		copy(b, c.template)
 		advance(b, &s.Info, offset, c.done, end == len(s.Data))
 		resize(b, &s.Info, len(b))
-		if at := s.start + s.offset; s.seeded {
-			// The kernel's sum counts the whole super-packet's length (RFC 1624).
-			var lengths [4]byte
-			be.PutUint16(lengths[0:], ^uint16(len(s.Data)-s.start))
-			be.PutUint16(lengths[2:], uint16(len(b)-s.start))
-			be.PutUint16(b[at:], packet.Sum(lengths[:], be.Uint16(c.template[at:])))
+		if s.seeded {
+			c.reseed(b, s.start, s.offset)
+		}
+		if s.inner != 0 {
+			c.finishTunnelled(b, offset, end == len(s.Data))
 		}
 		c.done += n
 	}
 	return b
+}
+
+// reseed gives a transport header of b the kernel's sum of its pseudo-header. That counts the whole super-packet's length (RFC 1624).
+func (c *Cutter) reseed(b []byte, start, offset int) {
+	var lengths [4]byte
+	be.PutUint16(lengths[0:], ^uint16(len(c.super.Data)-start))
+	be.PutUint16(lengths[2:], uint16(len(b)-start))
+	be.PutUint16(b[start+offset:], packet.Sum(lengths[:], be.Uint16(c.template[start+offset:])))
 }

@@ -45,9 +45,9 @@ type Options struct {
 	TxQueue int
 	// Queues is the number wanted. Without steering the device has one.
 	Queues int
-	// TSO, USO and Steering allow each feature, where the kernel has it. The
+	// TSO, USO, TunnelGSO and Steering allow each feature, where the kernel has it. The
 	// kernel leaves checksums to the reader when either offload is on.
-	TSO, USO, Steering bool
+	TSO, USO, TunnelGSO, Steering bool
 
 	Routes       []config.Route
 	UnsafeRoutes []config.UnsafeRoute
@@ -57,16 +57,16 @@ type Options struct {
 func OptionsFrom(cfg config.Tun, networks []netip.Prefix, queues int) Options {
 	return Options{
 		Name: cfg.Dev, Networks: networks, MTU: cfg.MTU, TxQueue: cfg.TxQueue, Queues: queues,
-		TSO: cfg.TSO, USO: cfg.USO, Steering: cfg.Steering,
+		TSO: cfg.TSO, USO: cfg.USO, TunnelGSO: cfg.TunnelGSO, Steering: cfg.Steering,
 		Routes: cfg.Routes, UnsafeRoutes: cfg.UnsafeRoutes,
 	}
 }
 
 // Features reports what the device can do. Each reason is empty while its
-// feature is on.
+// feature is on, and that of TunnelGSO also unless it was asked for.
 type Features struct {
-	TSO, USO, Steering                bool
-	WhyNoTSO, WhyNoUSO, WhyNoSteering string
+	TSO, USO, TunnelGSO, Steering                     bool
+	WhyNoTSO, WhyNoUSO, WhyNoTunnelGSO, WhyNoSteering string
 }
 
 // Device is an open TUN device. All methods but Close are safe from any thread.
@@ -138,11 +138,16 @@ func (d *Device) open(opts Options) error {
 }
 
 func (d *Device) setUp(opts Options) error {
-	d.startOffloads(opts)
+	opts.TunnelGSO = opts.TunnelGSO && d.setHeaderLen(true) == nil
+	d.startOffloads(opts, 0)
+	if !d.features.TunnelGSO {
+		_ = d.setHeaderLen(false) // a device that outlives its daemon remembers it, if the call works at all
+	}
 	if err := d.startSteering(opts); err != nil {
 		d.features.WhyNoSteering = err.Error()
 	}
 	d.features.Steering = d.features.WhyNoSteering == ""
+	d.learnHeaderLen()
 	d.discardWaiting(opts)
 	if err := d.bringUp(opts); err != nil {
 		return fmt.Errorf("set up %s: %w", d.name, err)
@@ -179,7 +184,7 @@ func (d *Device) discardWaiting(opts Options) {
 	buf := make([]byte, MaxRead)
 	for _, q := range d.queues {
 		for range max(opts.TxQueue, minRings) {
-			if n, _ := q.Read(buf); n == 0 {
+			if n, err := q.Read(buf); n == 0 && !errors.Is(err, unix.EINVAL) { // which takes a packet whose offload is now off
 				break
 			}
 		}
@@ -196,10 +201,9 @@ func raiseMemlock() {
 	}
 }
 
-// startOffloads asks for each offload in turn, keeping what the kernel accepts.
-func (d *Device) startOffloads(opts Options) {
+// startOffloads asks for each offload in turn, keeping what the kernel accepts. Those that are already accepted are never off meanwhile.
+func (d *Device) startOffloads(opts Options, accepted int) {
 	set := func(flags int) error { return unix.IoctlSetInt(d.queues[0].fd, unix.TUNSETOFFLOAD, flags) }
-	accepted := 0
 	try := func(wanted bool, flags int) (on bool, whyOff string) {
 		if !wanted {
 			return false, switchedOff
@@ -214,6 +218,11 @@ func (d *Device) startOffloads(opts Options) {
 	f.TSO, f.WhyNoTSO = try(opts.TSO, unix.TUN_F_TSO4|unix.TUN_F_TSO6)
 	try(f.TSO, unix.TUN_F_TSO_ECN) // without it the kernel splits just the packets that carry CWR
 	f.USO, f.WhyNoUSO = try(opts.USO, unix.TUN_F_USO4|unix.TUN_F_USO6)
+	if opts.TunnelGSO && f.TSO {
+		f.TunnelGSO, f.WhyNoTunnelGSO = try(true, tunnelOffloads)
+	} else if opts.TunnelGSO {
+		f.WhyNoTunnelGSO = "it needs tun.tso"
+	}
 	if accepted == 0 {
 		_ = set(0) // a persistent device remembers what its last user asked for, if the call works at all
 	}

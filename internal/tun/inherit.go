@@ -25,7 +25,16 @@ func Inherit(opts Options, fds []int, before []handover.Route) (*Device, error) 
 	d.mtu.Store(int64(d.link.Attrs().MTU))
 	d.routes = slices.DeleteFunc(d.wantedRoutes(opts), func(r route) bool { return !r.source.IsValid() && !slices.Contains(before, r.save()) })
 	d.prefixes.Store(prefixesOf(d.routes))
-	d.startOffloads(opts)
+	d.learnHeaderLen()
+	asked, kept := opts.TunnelGSO, 0
+	opts.TunnelGSO = d.queues[0].long
+	if opts.TunnelGSO {
+		kept = tunnelOffloads // a read of a tunnel's super-packet would fail while they were off
+	}
+	d.startOffloads(opts, kept)
+	if asked && !opts.TunnelGSO {
+		d.features.WhyNoTunnelGSO = "the device was handed over without it"
+	}
 	// The steering program stays too, so that no flow changes queue.
 	switch d.features.Steering = len(fds) > 1; {
 	case !opts.Steering:

@@ -18,7 +18,12 @@ const (
 )
 
 // Queue is one of the device's descriptors.
-type Queue struct{ fd int }
+type Queue struct {
+	fd int
+	// long says that the device has the long header. extension is the rest of the last one read.
+	long      bool
+	extension offload.Extension
+}
 
 // FD returns the descriptor, for polling.
 func (q *Queue) FD() int { return q.fd }
@@ -27,6 +32,9 @@ func (q *Queue) FD() int { return q.fd }
 // bytes. It never blocks: n is 0 when nothing waits. Errors are bare unix.Errno
 // values; unix.EBADFD means that the device was deleted.
 func (q *Queue) Read(buf []byte) (n int, err error) {
+	if q.long {
+		return q.readLong(buf)
+	}
 	size, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(q.fd),
 		uintptr(unsafe.Pointer(unsafe.SliceData(buf))), uintptr(len(buf)))
 	if errno == unix.EAGAIN {
@@ -47,7 +55,7 @@ func (q *Queue) Read(buf []byte) (n int, err error) {
 // header, and unix.EIO that the device is down.
 func (q *Queue) Write(parts [][]byte) error {
 	var errno unix.Errno
-	if len(parts) == 1 {
+	if len(parts) == 1 && !q.long {
 		_, _, errno = unix.RawSyscall(unix.SYS_WRITE, uintptr(q.fd),
 			uintptr(unsafe.Pointer(unsafe.SliceData(parts[0]))), uintptr(len(parts[0])))
 	} else {
@@ -63,12 +71,15 @@ func (q *Queue) gather(parts [][]byte) unix.Errno {
 	if len(parts) == 0 || len(parts) > MaxParts {
 		return unix.EINVAL
 	}
-	var iovecs [MaxParts]unix.Iovec
-	for i, part := range parts {
-		iovecs[i].Base = unsafe.SliceData(part)
-		iovecs[i].SetLen(len(part))
+	var room [MaxParts + 2]unix.Iovec
+	iovecs := append(room[:0], iovec(parts[0]))
+	if q.long {
+		iovecs = append(room[:0], iovec(parts[0][:HeaderLen]), iovec(noExtension[:]), iovec(parts[0][HeaderLen:]))
 	}
-	_, _, errno := unix.RawSyscall(unix.SYS_WRITEV, uintptr(q.fd), uintptr(unsafe.Pointer(&iovecs)), uintptr(len(parts)))
+	for _, part := range parts[1:] {
+		iovecs = append(iovecs, iovec(part))
+	}
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITEV, uintptr(q.fd), uintptr(unsafe.Pointer(&room)), uintptr(len(iovecs)))
 	return errno
 }
 

@@ -18,7 +18,7 @@ func (d *Device) Restore() error {
 		return nil
 	}
 	fd := d.queues[0].fd
-	err := unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, 0)
+	err := errors.Join(unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, 0), d.setHeaderLen(false))
 	// These only tune, and fail only where we could not set them.
 	_ = d.restoreDefaultQdisc()
 	d.removePeerRoutes()

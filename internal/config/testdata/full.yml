@@ -71,6 +71,7 @@ tun:
   use_system_route_table_buffer_size: 4096
   tso: false
   uso: false
+  tunnel_gso: true
   steering: false
 handshakes: {try_interval: 50ms, retries: 20}
 timers: {connection_alive_interval: 2, pending_deletion_interval: 3, requery_wait_duration: 4s}
