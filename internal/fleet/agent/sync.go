@@ -39,7 +39,9 @@ type session struct {
 	// handedOn is the last stray policy that the authority has been given.
 	handedOn policy.Header
 	// trying says that the last request told of settings on trial. Such a request is not held, so that the outcome is soon known.
-	trying   bool
+	trying bool
+	// held says that the last request let the authority wait for news.
+	held     bool
 	lookedUp []string // the host's own blocklist, as the authority last heard it
 
 	problems     []protocol.Problem
@@ -109,7 +111,7 @@ func (s *session) sync(ctx context.Context, wait bool) error {
 	if quiet := update.Policy == nil && update.Records == nil; quiet || time.Since(s.problemsAt) > problemsAge {
 		s.listProblems(ctx)
 	}
-	if wait && !update.HasNews() { // so none joins the crowd at an authority that has just started
+	if s.held && !update.HasNews() { // so none joins the crowd at an authority that has just started
 		s.Summaries.Send(ctx, s.client)
 	}
 	return nil
@@ -151,6 +153,7 @@ func (s *session) request(ctx context.Context, wait bool) (*policy.Signed, *prot
 	if written != nil && written.state == state { // or else the next report follows soon
 		r.Stored, r.Wait = written.err == nil, wait && s.confirmed && !s.trying
 	}
+	s.held = r.Wait
 	r.Problems, r.Own = s.problems, describeOwn(s.Daemon.Own(), state.barred(cfg.PKI.Blocklist))
 	if err := s.client.Identify(ctx, id.Curve(), id.PrivateKey()); err != nil {
 		return nil, nil, err

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/summary"
 )
 
@@ -40,7 +41,7 @@ func running(t *testing.T, maxBytes int64, test func(t *testing.T, w *Writer)) {
 
 func add(t *testing.T, w *Writer, host int, body []byte) {
 	t.Helper()
-	if _, err := w.Add(hostNumber(host), body, 0, time.Now()); err != nil {
+	if _, err := w.Add(hostNumber(host), protocol.Summary{Body: body}, time.Now()); err != nil {
 		t.Fatal(err)
 	}
 	synctest.Wait()
@@ -66,11 +67,11 @@ func TestHostGetsNoMoreThanItsShareHoweverItAsks(t *testing.T) {
 		q, began := quota{accounts: map[netip.Addr]*account{}}, time.Now()
 		for n := range hosts {
 			h := hostNumber(n)
-			q.charge(&h, 0, began)
+			q.charge(&h, 0, 0, began)
 		}
 		kept, greedy := 0, hostNumber(0)
 		for now := began; now.Sub(began) < Retention; now = now.Add(time.Second) {
-			if _, ok := q.charge(&greedy, size, now); ok {
+			if _, ok := q.charge(&greedy, 0, size, now); ok {
 				kept += size + entryCost
 			}
 		}
@@ -84,7 +85,7 @@ func TestSummariesAfterAQuietSpellAreShort(t *testing.T) {
 	q, h, now := quota{accounts: map[netip.Addr]*account{}}, hostNumber(0), time.Now()
 	var waits []time.Duration
 	for range 50 {
-		wait, ok := q.charge(&h, 200, now)
+		wait, ok := q.charge(&h, 0, 200, now)
 		if !ok {
 			t.Fatalf("a host that has waited %v is refused", waits)
 		}
@@ -92,6 +93,15 @@ func TestSummariesAfterAQuietSpellAreShort(t *testing.T) {
 	}
 	if waits[0] > waits[49]/4 {
 		t.Errorf("the waits are %v", waits)
+	}
+}
+
+func TestSummaryThatIsSentAgainCountsOnce(t *testing.T) {
+	q, h, now := quota{accounts: map[netip.Addr]*account{}}, hostNumber(0), time.Now()
+	for i, id := range []uint64{7, 7, 8} {
+		if _, ok := q.charge(&h, id, 0, now.Add(time.Duration(i)*time.Minute)); ok != (i != 1) {
+			t.Errorf("summary %d is kept: %v", i, ok)
+		}
 	}
 }
 
@@ -104,7 +114,7 @@ func TestBadSummariesAreRefused(t *testing.T) {
 		"malformed": {body: []byte{0xff}}, "large": {body: padded(summary.MaxSize + 1)}, "future": {age: -time.Hour}, "old": {age: 1<<63 - 1},
 		"long": {body: (&summary.Summary{Span: 2 * summary.MaxAge}).Append(nil)},
 	} {
-		if _, err := w.Add(hostNumber(0), c.body, c.age, time.Now()); err == nil || len(w.queue) > 0 {
+		if _, err := w.Add(hostNumber(0), protocol.Summary{Body: c.body, Age: c.age}, time.Now()); err == nil || len(w.queue) > 0 {
 			t.Errorf("%s: it is taken", name)
 		}
 	}

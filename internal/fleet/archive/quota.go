@@ -32,13 +32,15 @@ type quota struct {
 type account struct {
 	// Its debt is paid at paid, and it may send again at next.
 	paid, next time.Time
+	// last is the ID of its latest summary.
+	last uint64
 	// described is the hour whose file has its Host, as it was at underlay.
 	described time.Time
 	underlay  netip.Addr
 }
 
 // charge reports whether a summary may be kept, and how long its host must then wait.
-func (q *quota) charge(h *Host, size int, now time.Time) (wait time.Duration, ok bool) {
+func (q *quota) charge(h *Host, id uint64, size int, now time.Time) (wait time.Duration, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	a := q.accounts[h.Addr]
@@ -46,9 +48,11 @@ func (q *quota) charge(h *Host, size int, now time.Time) (wait time.Duration, ok
 		a = new(account)
 		q.accounts[h.Addr] = a
 	}
-	if wait = a.next.Sub(now); wait > earliness {
+	wait = max(a.next.Sub(now), 0)
+	if repeated := id != 0 && id == a.last; repeated || wait > earliness {
 		return wait, false
 	}
+	a.last = id
 	if hour := now.Truncate(time.Hour); !hour.Equal(a.described) || h.Underlay != a.underlay {
 		a.described, a.underlay, size = hour, h.Underlay, size+len(h.append(nil))
 	}

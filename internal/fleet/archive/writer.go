@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/summary"
 )
 
@@ -59,7 +60,7 @@ type openFile struct {
 
 // Stats are a Writer's totals.
 type Stats struct {
-	// Early counts the summaries that were over their host's share, and Dropped those that the disk could not take.
+	// Early counts the summaries that were repeats or over their host's share, and Dropped those that the disk could not take.
 	Kept, Early, Dropped uint64
 	// Hosts counts those that have lately sent any.
 	Hosts int
@@ -71,8 +72,9 @@ func NewWriter(dir string, log *slog.Logger) *Writer {
 	return &Writer{dir: dir, log: log, maxBytes: MaxBytes, quota: quota{accounts: map[netip.Addr]*account{}}, queue: make(chan arrival, maxQueued)}
 }
 
-// Add takes a summary that ended some time ago, and returns how long its host must wait before the next.
-func (w *Writer) Add(h Host, body []byte, age time.Duration, now time.Time) (wait time.Duration, err error) {
+// Add takes a summary, and returns how long its host must wait before the next.
+func (w *Writer) Add(h Host, sent protocol.Summary, now time.Time) (wait time.Duration, err error) {
+	body, age := sent.Body, sent.Age
 	var s summary.Summary
 	if err := s.Parse(body); err != nil {
 		return 0, err
@@ -80,7 +82,7 @@ func (w *Writer) Add(h Host, body []byte, age time.Duration, now time.Time) (wai
 	if age < 0 || age > summary.MaxAge+time.Second-s.Span {
 		return 0, fmt.Errorf("it is not of the last %v", summary.MaxAge)
 	}
-	wait, ok := w.quota.charge(&h, len(body), now)
+	wait, ok := w.quota.charge(&h, sent.ID, len(body), now)
 	if !ok {
 		w.early.Add(1)
 		return wait, nil

@@ -26,7 +26,7 @@ func (a *authority) screenSynced(ctx context.Context, from caller) error {
 func (a *authority) takeSummary(_ context.Context, from caller, s *protocol.Summary) (*protocol.Receipt, error) {
 	from.conn.synced = time.Time{} // so the limit on syncs holds for summaries too
 	c := from.conn.host
-	wait, err := a.Summaries.Add(archive.Host{Name: c.Name, Addr: c.Addrs[0], Groups: c.Groups, Underlay: from.addr.Addr().Unmap()}, s.Body, s.Age, time.Now())
+	wait, err := a.Summaries.Add(archive.Host{Name: c.Name, Addr: c.Addrs[0], Groups: c.Groups, Underlay: from.addr.Addr().Unmap()}, *s, time.Now())
 	if err != nil {
 		return nil, protocol.Refuse(http.StatusBadRequest, "the summary is refused: %v", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/config"
+	"laneway/internal/fleet/agent"
 	"laneway/internal/fleet/archive"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/summary"
@@ -55,6 +56,9 @@ func TestSummaries(t *testing.T) {
 		"outlast an outage of the authority, and count once": func(w *world, _, _, _ *host) {
 			w.keepSummaries()
 			h := w.servers[0]
+			if !h.daemon.agent.Load().Summaries.Wanted() {
+				w.fail("a summary was offered before a sync had been held")
+			}
 			h.transfer(1)
 			time.Sleep(3 * protocol.PollTime)
 			w.office.stop(false)
@@ -75,26 +79,48 @@ func TestSummaries(t *testing.T) {
 				w.fail("the host has %+v, and the archive %v", a.Status(), w.told())
 			}
 		},
+		"are sent again if a request fails": func(w *world, _, _, _ *host) {
+			w.keepSummaries()
+			h, sender := w.servers[0], new(summary.Sender)
+			client, sync := w.posingAs(h, h.material.Key)
+			sender.Add(summary.Kind{}, &summary.Row{Bytes: 5}, time.Now(), time.Now())
+			w.office.stop(false)
+			sender.Send(w.laptop.ctx, client)
+			w.office.start(false)
+			time.Sleep(protocol.PollTime)
+			sender.Send(w.laptop.ctx, client) // on a new connection, with no sync
+			must(0, sync())
+			sender.Send(w.laptop.ctx, client)
+			time.Sleep(time.Second)
+			if w.told()[h.name] != 5 {
+				w.fail("the archive has %v", w.told())
+			}
+		},
 		"are taken only from a member that has just synced": func(w *world, _, _, _ *host) {
 			w.keepSummaries()
-			revoked, addresses := w.servers[0], []config.HostPort{w.office.address()}
+			revoked := w.servers[0]
 			must(0, w.revoke(revoked.daemon.cert()))
-			state, _, _ := revoked.daemon.InForce()
-			revoked.stop(false)
-			kept := w.office.summaries.Stats().Kept
 			for who, key := range map[string][]byte{
 				"a stranger": must(pki.NewHostKey(cert.Curve_CURVE25519, rand.Reader)).Private, "a revoked host": revoked.material.Key,
 			} {
-				client := protocol.NewClient(&protocol.Dialer{Key: state.Policy.Key, Network: w.laptop.dial, Addresses: func() []config.HostPort { return addresses }})
-				must(0, client.Identify(w.laptop.ctx, cert.Curve_CURVE25519, key))
-				_, unsynced := client.Sync(w.laptop.ctx, protocol.Sync{Certificate: pki.EncodeCerts(revoked.material.Certs...), Header: state.Policy.Append(nil)})
+				client, sync := w.posingAs(revoked, key)
+				unsynced := sync()
 				if _, err := client.Summarise(w.laptop.ctx, protocol.Summary{}); unsynced == nil || !protocol.HasStatus(err, http.StatusConflict) {
 					w.fail("%s gets %v, and then %v", who, unsynced, err)
 				}
 			}
-			if stats := w.office.summaries.Stats(); stats.Kept != kept {
-				w.fail("%+v", stats)
-			}
 		},
 	})
+}
+
+// posingAs stops a host, and returns a client with some key, and a sync that shows that host's certificate.
+func (w *world) posingAs(h *host, key []byte) (*protocol.Client, func() error) {
+	state := must(agent.NewState(h.own.Fleet, h.material.Certs))
+	h.stop(false)
+	client := protocol.NewClient(&protocol.Dialer{Key: state.Policy.Key, Network: w.laptop.dial, Addresses: func() []config.HostPort { return []config.HostPort{w.office.address()} }})
+	must(0, client.Identify(w.laptop.ctx, cert.Curve_CURVE25519, key))
+	return client, func() error {
+		_, err := client.Sync(w.laptop.ctx, protocol.Sync{Certificate: pki.EncodeCerts(h.material.Certs...), Header: state.Policy.Append(nil)})
+		return err
+	}
 }

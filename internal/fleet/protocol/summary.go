@@ -16,6 +16,8 @@ const (
 // Summary tells of a host's traffic. It must follow a Sync on the same connection.
 type Summary struct {
 	Body []byte `json:"body,omitempty"` // see package summary
+	// ID is random, and the same if the summary is sent again.
+	ID uint64 `json:"id"`
 	// Age is the time since its end, so the host's clock need not be right.
 	Age time.Duration `json:"age_ns,omitempty"`
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"laneway/internal/fleet/archive"
+	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/report"
 	"laneway/internal/fleet/summary"
 )
@@ -174,7 +175,7 @@ func (f *farm) tell(t testing.TB, w *archive.Writer, n int, now time.Time) bool 
 	if s.Busy == 0 && !h.ongoing && !h.next.IsZero() && now.Sub(h.told) < summary.Heartbeat {
 		return false
 	}
-	wait, err := w.Add(h.Host, s.Append(nil), now.Sub(end), now)
+	wait, err := w.Add(h.Host, protocol.Summary{Body: s.Append(nil), Age: now.Sub(end)}, now)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,5 +1,5 @@
 // Package summary is what a host tells its fleet's authority of its traffic, for "laneway fleet report". A summary is
-// bounded, is sent at most once, and nothing depends on its arrival. docs/protocol.md specifies it.
+// bounded, and nothing depends on its arrival. docs/protocol.md specifies it.
 package summary
 
 import (
