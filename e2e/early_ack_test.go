@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -130,6 +131,22 @@ func TestAnUpgradeWaitsForWhatWasAcknowledgedEarly(t *testing.T) {
 		t.Errorf("the reader gets %d of %d bytes, and %v", len(got), len(sent), err)
 	}
 	check(t, <-upgraded)
+}
+
+func TestAStoppedReaderFailsAnUpgradeAndIsResetByAStop(t *testing.T) {
+	t.Parallel()
+	_, a, b := earlyPair(t)
+	sender, _, _ := unread(a, b)
+	if _, err := a.Upgrade(t.Context()); err == nil || !strings.Contains(err.Error(), "lanes.early_ack") {
+		t.Errorf("the upgrade ends with %v", err)
+	}
+	running := startLoad(t, a.v4(), b.v4(), oneTransfer, traffic.UDPOptions{})
+	a.awaitPromises()
+	running.finish()
+	check(t, a.Stop())
+	if _, err := sender.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the sender reads %v", err)
+	}
 }
 
 // Each end stops reading while it writes, so acknowledgements have to pass data that is held. Both kernels drop some of what arrives.

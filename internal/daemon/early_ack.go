@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -21,6 +22,7 @@ import (
 	"laneway/internal/promise"
 	"laneway/internal/pump"
 	"laneway/internal/statedir"
+	"laneway/internal/units"
 )
 
 const (
@@ -116,8 +118,12 @@ func mapLedger(path string, create bool) ([]byte, error) {
 		return nil, err
 	}
 	defer f.Close()
-	if err := unix.Fallocate(int(f.Fd()), 0, 0, promise.LedgerLen); err != nil { // or a full disk would be a SIGBUS
-		return nil, fmt.Errorf("%s: %w", path, err)
+	size, err := f.Seek(0, io.SeekEnd)
+	if err == nil {
+		_, err = f.Write(make([]byte, max(0, promise.LedgerLen-size))) // with a hole, a full disk would be a SIGBUS
+	}
+	if err != nil {
+		return nil, err
 	}
 	return unix.Mmap(int(f.Fd()), 0, promise.LedgerLen, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
@@ -166,14 +172,14 @@ func (e *earlyAck) drain(ctx context.Context, within time.Duration) error {
 	if e.table == nil {
 		return nil
 	}
-	e.table.Pause(true)
+	e.table.Pause()
 	for deadline, tick := time.After(within), time.Tick(drainPoll); e.table.Stats().Debtors > 0; {
 		select {
 		case <-tick:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-deadline:
-			return fmt.Errorf("after %v the readers of %d connections have yet to take what lanes.early_ack acknowledged: try again once they have", within, e.table.Stats().Debtors)
+			return fmt.Errorf("after %v what lanes.early_ack acknowledged on %s has yet to be read: try again once it has", within, units.Count(e.table.Stats().Debtors, "connection"))
 		}
 	}
 	return nil
@@ -181,7 +187,7 @@ func (e *earlyAck) drain(ctx context.Context, within time.Duration) error {
 
 func (e *earlyAck) resume() {
 	if e.table != nil {
-		e.table.Pause(false)
+		e.table.Resume()
 	}
 }
 

@@ -207,10 +207,7 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 		<-settled // until then a predecessor would take this process's exit for a failure, and carry on beside its successor
 		for next == nil && ctx.Err() == nil {
 			if answer := settings.follow(ctx, d.hangups, upgrades); answer != nil {
-				settings.lock() // and for good if the successor has taken what is now in force
-				if next = d.prepare(ctx, p, settings.current.Load(), answer); next == nil {
-					settings.unlock()
-				}
+				next = d.drainAndPrepare(ctx, settings, answer)
 			}
 		}
 		// A successor must find the ports of these listeners free.

@@ -109,6 +109,22 @@ func checkSettings(old map[string]string, cfg *config.Config, id *pki.Identity) 
 	return &handover.Refusal{Reason: "the change to " + keys + " needs a restart", NeedsRestart: true}
 }
 
+// drainAndPrepare first waits for what has been acknowledged early. It holds no lock meanwhile, so revocations go on.
+func (d *process) drainAndPrepare(ctx context.Context, s *settings, answer chan<- upgraded) (next *succession) {
+	if err := s.parts.earlyAck.drain(ctx, upgradeDrain); err != nil {
+		d.carryOn(answer, err)
+	} else {
+		s.lock() // and for good if the successor has taken what is now in force
+		if next = d.prepare(ctx, s.parts, s.current.Load(), answer); next == nil {
+			s.unlock()
+		}
+	}
+	if next == nil {
+		s.parts.earlyAck.resume()
+	}
+	return next
+}
+
 // prepare starts the binary that is now at this one's path, and waits until it is ready. If that fails it answers, and returns nil.
 func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answer chan<- upgraded) *succession {
 	setup := handover.Setup{Settings: boundSettings(current.cfg, current.id), Descriptors: d.edge.descriptors(), Blocklists: current.blocklists, Fleet: current.memory().fleetToHandOver()}
@@ -122,9 +138,6 @@ func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answe
 	}
 	if err == nil && d.edge.stack != nil {
 		err = &handover.Refusal{Reason: "with userspace.enabled the daemon holds the connections, and they would end with it", NeedsRestart: true}
-	}
-	if err == nil {
-		err = p.earlyAck.drain(ctx, upgradeDrain)
 	}
 	if err == nil {
 		err = p.control.call(ctx, func(mono.Time) { p.mesh.Preview(&setup) })
@@ -143,7 +156,6 @@ func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answe
 	}
 	if err != nil {
 		_ = d.edge.tuneSockets(current.cfg) // the successor may have given them its own settings
-		p.earlyAck.resume()
 		d.carryOn(answer, err)
 		return nil
 	}

@@ -64,7 +64,7 @@ func TestVerdictIsTheSameAtBothEnds(t *testing.T) {
 	congested, far := api.Lane{Full: true, Loss: 0.06, RTTMillis: 10}, api.Lane{RTTMillis: 80}
 	wan, overrun := api.Lane{RTTMillis: 40}, api.Condition{SocketDrops: true}
 	lossy := func(p *api.Peer) { p.TxLoss, p.RxLoss = 0.002, 0.002 }
-	large := api.Condition{TCPSendBuffer: 64 << 20, TCPReceiveBuffer: 64 << 20}
+	large, early := api.Condition{TCPSendBuffer: 64 << 20, TCPReceiveBuffer: 64 << 20}, api.Condition{EarlyAck: true}
 	for _, c := range []struct {
 		want string
 		transfer
@@ -75,6 +75,8 @@ func TestVerdictIsTheSameAtBothEnds(t *testing.T) {
 		{"tcp_buffers", transfer{connections: 1, rate: 3e8, lane: far, server: large}},
 		{"unlimited", transfer{connections: 4, rate: 3e8, lane: far, server: large, client: large}},
 		{"unlimited", transfer{connections: 4, rate: 1e7, lane: far}},
+		{"unlimited", transfer{connections: 4, rate: 3e8, lane: far, server: early, client: early}},
+		{"tcp_buffers", transfer{connections: 4, rate: 3e8, lane: far, client: early}},
 		{"host_link", transfer{connections: 4, rate: 1e9, lane: congested, bottlenecks: 1, server: api.Condition{SendLinkFull: true}}},
 		{"host_link", transfer{connections: 1, rate: 1e9, lane: congested, bottlenecks: 1, client: api.Condition{ReceiveLinkFull: true}}},
 		{"unlimited", transfer{connections: 4, rate: 1e8, client: api.Condition{SendLinkFull: true}}},

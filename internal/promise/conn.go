@@ -27,7 +27,8 @@ const (
 
 // side is what one end's TCP has last said.
 type side struct {
-	heard bool
+	// heard says that ack and edge are known, and ended that it has sent a FIN or a reset.
+	heard, ended bool
 	// It has all below ack, and takes all below edge.
 	ack, edge seq
 	scale     uint8
@@ -104,6 +105,7 @@ func (c *conn) follow(local, far syn) {
 
 // leave takes a packet of the local end, or one of resend's, and reports whether to send it. room is as from Queue.Room, or noStream.
 func (c *conn) leave(s *segment, way Way, room int, now mono.Time) bool {
+	defer c.noteEnd(&c.local, s)
 	switch {
 	case s.has(packet.SYN):
 		c.leaveSYN(s, way, now)
@@ -124,7 +126,7 @@ func (c *conn) leaveSYN(s *segment, way Way, now mono.Time) {
 	c.restart(calling)
 	if c.calls = synOf(s); s.has(packet.ACK) {
 		c.follow(c.calls, c.called)
-		c.local = side{true, s.ack(), s.ack().plus(s.window()), c.local.scale, 0}
+		c.local = side{heard: true, ack: s.ack(), edge: s.ack().plus(s.window()), scale: c.local.scale}
 		c.in.seen = s.ack()
 	}
 	c.out.begin(s.seq().plus(1), now)
@@ -153,6 +155,7 @@ func (c *conn) hearLocal(s *segment) {
 
 // arrive takes a packet for the local end, and reports whether the caller is to write it.
 func (c *conn) arrive(s *segment, now mono.Time) bool {
+	defer c.noteEnd(&c.far, s)
 	switch {
 	case s.has(packet.SYN):
 		c.arriveSYN(s, now)
@@ -162,11 +165,28 @@ func (c *conn) arrive(s *segment, now mono.Time) bool {
 		c.arriveOrphaned(s, now)
 		return false
 	case c.phase == open && c.local.heard && s.has(packet.ACK):
-		c.hearFar(s, now)
-		return c.admit(s, now) && c.translate(s, now)
+		if c.hearFar(s, now); !c.near() {
+			return c.admit(s, now) && c.translate(s, now)
+		}
+		c.restart(untouched)
 	}
 	return true
 }
+
+// near reports whether the connection is better left alone for good. Its far end then measures less than MinRTT too.
+func (c *conn) near() bool {
+	d := &c.out
+	return d.leastRTT != 0 && d.leastRTT < MinRTT/2 && !d.promising && !c.owes() && c.in.held.empty() && !c.in.finHeld
+}
+
+func (c *conn) noteEnd(of *side, s *segment) {
+	if s.has(packet.RST) {
+		c.local.ended, c.far.ended = true, true
+	}
+	of.ended = of.ended || s.has(packet.FIN)
+}
+
+func (c *conn) closed() bool { return c.local.ended && c.far.ended && !c.in.finHeld }
 
 func (c *conn) arriveSYN(s *segment, now mono.Time) {
 	c.called = synOf(s)
@@ -175,7 +195,7 @@ func (c *conn) arriveSYN(s *segment, now mono.Time) {
 	}
 	if c.phase == calling && s.has(packet.ACK) && s.ack() == c.out.next {
 		c.follow(c.calls, c.called)
-		c.far = side{true, s.ack(), s.ack().plus(s.window()), c.far.scale, 0}
+		c.far = side{heard: true, ack: s.ack(), edge: s.ack().plus(s.window()), scale: c.far.scale}
 		c.noteFarStamp(s)
 		c.out.credit = creditOf(s)
 		c.out.measure(s.ack(), now)

@@ -59,7 +59,10 @@ func (c *conn) admit(s *segment, now mono.Time) bool {
 		return true
 	}
 	if !h.held.add(s, c.local.ack) {
-		c.table.overflow()
+		if c.table.overflow(); s.seq().before(edge) { // or what is held could keep out the very bytes that it waits for
+			h.seen = later(h.seen, earlier(s.end(), edge))
+			return true
+		}
 	}
 	if s.has(packet.FIN) {
 		h.fin, h.finHeld = s.end(), true

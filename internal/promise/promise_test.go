@@ -58,7 +58,7 @@ func (w *world) harass() {
 			h.on = !h.on
 			h.table.Switch(h.on)
 		case 5: // an upgrade
-			h.table.Pause(true)
+			h.table.Pause()
 			w.runUntil(10*time.Minute, func() bool { return h.table.Stats().Debtors == 0 })
 			h.start()
 		}
@@ -178,6 +178,34 @@ func TestAnUnknownOptionLeavesAConnectionUntouched(t *testing.T) {
 	syn[len(syn)-4], syn[len(syn)-3] = multipath, 4
 	if w.runUntil(time.Minute, w.closed); sender.table.Stats().Promised != 0 {
 		t.Errorf("%+v", sender.table.Stats())
+	}
+}
+
+func TestBytesArriveOnAPathThatHasTurnedNarrow(t *testing.T) {
+	w, sender, reader := plainWorld(t, 1<<20)
+	w.run(2*w.delay + 3*time.Millisecond)
+	sender.widest = mss - 1
+	w.runUntil(3*time.Second, func() bool { return reader.tcp.gotFIN })
+}
+
+func TestAConnectionThatHasIdledIsAcknowledgedEarlyAtOnce(t *testing.T) {
+	w, sender, _ := plainWorld(t, 1<<20)
+	cwnd := sender.tcp.cwnd
+	sender.tcp.idlesUntil = w.now.Add(6 * idleTime)
+	w.run(6*idleTime + 5*time.Millisecond)
+	if promised := int(sender.table.Stats().Promised); promised <= cwnd {
+		t.Errorf("%d bytes are promised", promised)
+	}
+	w.runUntil(time.Second, w.closed)
+	w.runUntil(4*time.Second, func() bool { return len(sender.table.conns) == 0 })
+}
+
+func TestALedgerOfAnotherHostResetsNothing(t *testing.T) {
+	w, sender, reader := plainWorld(t, 1<<20)
+	w.run(2*w.delay + 3*time.Millisecond)
+	copy(reader.ledger, sender.ledger)
+	if reader.start(); reader.table.Stats().Abandoned != 0 {
+		t.Errorf("%+v", reader.table.Stats())
 	}
 }
 

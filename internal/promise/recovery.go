@@ -48,6 +48,8 @@ type recovery struct {
 	timeouts     int
 	// ask says that the far end is to be asked for an acknowledgement.
 	ask bool
+	// narrow says that a probe has passed where whole packets did not. The local end would not believe an ICMP error about them.
+	narrow bool
 }
 
 func (r *recovery) restart(now mono.Time) { *r = recovery{since: now, heard: now} }
@@ -117,7 +119,7 @@ func (r *recovery) sack(block span) {
 // timeOut probes a far end that has made no progress. With no window that is its reader's doing, and it is only asked for a newer one.
 func (c *conn) timeOut(now mono.Time) {
 	r, ack := &c.out.recovery, c.far.ack
-	*r = recovery{since: now, heard: r.heard, timeouts: r.timeouts + 1, ask: true}
+	*r = recovery{since: now, heard: r.heard, timeouts: r.timeouts + 1, ask: true, narrow: r.narrow || r.stage == goingBack}
 	if ack.before(c.far.edge) || ack == c.out.next {
 		r.stage, r.lost, r.quota = probing, span{ack, earlier(ack.plus(probeLen), c.owedEnd())}, probeLen
 	}
@@ -158,5 +160,9 @@ func (c *conn) resend(buf []byte, room int) int {
 	r.lost.from, r.quota = next.from.plus(len(payload)), r.quota-len(payload)
 	c.table.resent.Add(uint64(len(payload)))
 	d := c.toFar(next.from, packet.ACK|packet.PSH)
-	return len(append(d.append(buf, len(payload), p.size), payload...))
+	size := p.size
+	if r.narrow {
+		size = min(size, probeLen)
+	}
+	return len(append(d.append(buf, len(payload), size), payload...))
 }

@@ -15,6 +15,8 @@ const (
 	MaxBytes = 512 << 20
 	// maxPiece is the most payload that fits one packet of our making.
 	maxPiece = offload.MaxPacket - maxHeaders
+	// maxMoved bounds the work of putting one before others, which a peer could otherwise make as much as it likes.
+	maxMoved = 1 << 13
 )
 
 // budget counts the memory of one direction's stores.
@@ -59,6 +61,12 @@ func (s *store) share() int {
 	return max(0, min(limit/(others+2), s.memory+limit-int(s.of.used.Load())))
 }
 
+// hasRoom allows more than the share, which may have shrunk since it was offered, but never over half of all.
+func (s *store) hasRoom(bytes int) bool {
+	limit := s.of.limit(MaxBytes)
+	return int(s.of.used.Load())+bytes <= limit && s.memory+bytes <= limit/2
+}
+
 func (s *store) charge(bytes int) {
 	if s.memory == 0 {
 		s.of.users.Add(1)
@@ -80,10 +88,8 @@ func (s *store) index(at seq) int {
 // add copies what s lacks of a segment's payload, from a sequence number on. It reports whether there was memory for all of that.
 func (s *store) add(seg *segment, from seq) bool {
 	for at, end := later(from, seg.seq()), seg.end(); at.before(end); {
-		i, to := s.index(at), earlier(end, at.plus(maxPiece/seg.size*seg.size))
-		if seg.size > maxPiece {
-			to = earlier(end, at.plus(maxPiece))
-		}
+		size := min(seg.size, maxPiece)
+		i, to := s.index(at), earlier(end, at.plus(maxPiece/size*size))
 		if i < len(s.pieces) {
 			if !at.before(s.pieces[i].seq) {
 				at = s.pieces[i].end()
@@ -91,12 +97,12 @@ func (s *store) add(seg *segment, from seq) bool {
 			}
 			to = earlier(to, s.pieces[i].seq)
 		}
-		if int(s.of.used.Load())+to.minus(at) > s.of.limit(MaxBytes) {
+		if !s.hasRoom(to.minus(at)) || len(s.pieces)-i > maxMoved {
 			return false
 		}
 		b := repair.NewBuffer(to.minus(at))
 		s.charge(len(b.Bytes))
-		p := piece{at, b.Bytes[:to.minus(at)], b, seg.size, seg.tos, seg.header[flagsAt] & (packet.PSH | cwr)}
+		p := piece{at, b.Bytes[:to.minus(at)], b, size, seg.tos, seg.header[flagsAt] & (packet.PSH | cwr)}
 		seg.copyPayload(p.bytes, at.minus(seg.seq()))
 		s.pieces, at = slices.Insert(s.pieces, i, p), to
 	}

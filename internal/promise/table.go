@@ -27,8 +27,9 @@ import (
 const (
 	// maxConns bounds the connections that are followed. Others pass untouched.
 	maxConns = 1 << 15
-	// idleTime is how long a connection that keeps nothing is remembered. Options.Scales finds it again.
-	idleTime = 10 * time.Second
+	// A silent connection that is owed nothing is forgotten after idleTime, or at once if it is closed. Options.Scales finds it
+	// again, but it then takes three round trips to learn the rest. So while there is room, an open one has longIdleTime.
+	idleTime, longIdleTime = 10 * time.Second, time.Hour
 )
 
 // Device takes packets for the local kernel, each with a virtio header. It keeps none of their parts.
@@ -80,10 +81,11 @@ type Options struct {
 // Table is one host's connections. Any goroutine may use it.
 type Table struct {
 	opts Options
-	// on is the switch, and paused stops new promises all the same. active says that packets have to be looked at.
-	on, paused, active atomic.Bool
-	kept, held         budget
-	ledger             ledger
+	// on is the switch, and active says that packets have to be looked at.
+	on, active atomic.Bool
+	pauses     atomic.Int32
+	kept, held budget
+	ledger     ledger
 
 	promised, resent, abandoned atomic.Uint64
 
@@ -103,7 +105,7 @@ func New(opts Options) *Table {
 // OpenLedger gives t LedgerLen bytes that outlast the process, without which it promises nothing. It may be called once.
 // It resets the connections that an earlier process has left there, and returns their number.
 func (t *Table) OpenLedger(memory []byte, now mono.Time) int {
-	left := t.ledger.open(memory)
+	left := slices.DeleteFunc(t.ledger.open(memory), func(e entry) bool { return !slices.Contains(t.opts.Addrs, e.flow.SrcAddr()) })
 	for _, e := range left {
 		if c := t.add(&e.flow, now); c != nil {
 			c.mu.Lock()
@@ -123,13 +125,16 @@ func (t *Table) Switch(on bool) {
 	t.active.Store(on || len(t.conns) > 0)
 }
 
-// Pause stops or resumes the making of promises. Once it has stopped them, Debtors only falls.
-func (t *Table) Pause(paused bool) {
-	t.paused.Store(paused)
+// Pause stops the making of promises until each call has had its Resume. Debtors then only falls.
+func (t *Table) Pause() {
+	t.pauses.Add(1)
 	t.each(func(*conn) {}) // waits for one that is being made
 }
 
-func (t *Table) promises() bool { return t.on.Load() && !t.paused.Load() }
+// Resume undoes one Pause.
+func (t *Table) Resume() { t.pauses.Add(-1) }
+
+func (t *Table) promises() bool { return t.on.Load() && t.pauses.Load() == 0 }
 func (t *Table) overflow()      { t.opts.Overflows.Overflow(bound.EarlyAck) }
 
 // On reports whether the switch is. t may be nil.
@@ -234,9 +239,14 @@ func (t *Table) Deliver(parts [][]byte, to Device, now mono.Time) error {
 	if c == nil || !c.lock(now) {
 		return to.Deliver(parts)
 	}
-	defer c.mu.Unlock()
 	if !c.arrive(&s, now) {
+		c.mu.Unlock()
 		return nil
+	}
+	if c.phase == untouched {
+		c.mu.Unlock()
+	} else {
+		defer c.mu.Unlock()
 	}
 	return to.Deliver(parts)
 }
@@ -258,8 +268,11 @@ func (t *Table) each(visit func(*conn)) {
 
 // Sweep forgets idle connections. A far end that still waits for its reader is not idle, as it keeps asking.
 func (t *Table) Sweep(now mono.Time) {
+	t.mu.RLock()
+	roomy := t.on.Load() && len(t.conns) < maxConns/2
+	t.mu.RUnlock()
 	t.each(func(c *conn) {
-		if now.Sub(c.active) < idleTime || c.owes() || c.phase == broken {
+		if c.owes() || c.phase == broken || now.Sub(c.active) < c.lifetime(roomy) {
 			return
 		}
 		c.restart(untouched)
@@ -269,6 +282,17 @@ func (t *Table) Sweep(now mono.Time) {
 		delete(t.conns, c.flow)
 		t.active.Store(t.on.Load() || len(t.conns) > 0)
 	})
+}
+
+func (c *conn) lifetime(roomy bool) time.Duration {
+	switch {
+	case !c.in.held.empty():
+	case c.closed():
+		return time.Second // for the last acknowledgement
+	case roomy && c.phase == open && c.local.heard && c.far.heard:
+		return longIdleTime
+	}
+	return idleTime
 }
 
 // Stats is a Table's state.

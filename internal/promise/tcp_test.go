@@ -44,6 +44,8 @@ type tcp struct {
 	read     int
 	lastSent mono.Time
 	backoff  int
+	// idlesUntil is when the program begins to write.
+	idlesUntil mono.Time
 }
 
 func (t *tcp) fin() seq       { return t.first.plus(t.size) }
@@ -211,7 +213,7 @@ func (t *tcp) step(reads int) {
 	if t.now.Sub(t.lastSent) > 400*time.Millisecond<<min(t.backoff, 4) && !t.finAcked() {
 		t.timeOut()
 	}
-	for t.established && !t.fin().before(t.resent) {
+	for t.established && t.now >= t.idlesUntil && !t.fin().before(t.resent) {
 		n := min(t.fin().minus(t.resent), t.peerEdge.minus(t.resent), t.cwnd-t.resent.minus(t.una), (1+t.rand.IntN(50))*mss)
 		flags := uint8(packet.ACK)
 		if n == t.fin().minus(t.resent) {

@@ -45,6 +45,8 @@ type host struct {
 	readsFrom mono.Time
 	// These are the shares of packets that are lost: on the way into its kernel, out of it, and to its peer.
 	kernelLoss, deviceLoss, pathLoss float64
+	// widest, unless 0, is the most payload that one packet on its path may have.
+	widest int
 	// Its path loses everything until cutUntil, and its packets join no stream until plainUntil.
 	cutUntil, plainUntil mono.Time
 }
@@ -143,6 +145,10 @@ func (h *host) step() {
 	for h.tokens = min(h.tokens, 0) + h.rate; h.tokens > 0 && len(h.waiting) > 0; h.waiting = h.waiting[1:] {
 		raw := h.waiting[0]
 		h.tokens, h.backlog = h.tokens-len(raw), h.backlog-len(raw)
+		var s segment
+		if s.parse(raw, nil); h.widest != 0 && min(s.size, s.length) > h.widest {
+			continue
+		}
 		if h.now >= h.cutUntil && h.rand.Float64() >= h.pathLoss {
 			h.flying = append(h.flying, flight{raw, h.now.Add(h.delay)})
 		}
