@@ -15,6 +15,8 @@ const (
 	heavyOverflow = 0.03
 	// With over maxIntakeFlight datagrams on their way, windows are wide enough to repair loss with no timeout.
 	maxIntakeFlight = 1000
+	// A queue with under minIntakeQueue of the peer's datagrams is others'. A limit would only hold the peer back once they have gone.
+	minIntakeQueue = 10
 	// A full path delivers evenly: in no reading less than evenShare of its mean.
 	evenShare = 0.7
 	// A limit is intakeCut of what came. After maxIntakeCuts in a row the loss is not the peer's doing, and the limit rests.
@@ -50,6 +52,9 @@ type arrivals struct {
 func (a *arrivals) rate() float64 { return a.bytes / a.span.Seconds() }
 func (a *arrivals) loss() float64 { return a.missed / (a.came + a.missed) }
 
+// within returns how many datagrams come in some time.
+func (a *arrivals) within(d time.Duration) float64 { return a.came * d.Seconds() / a.span.Seconds() }
+
 // overflow reports whether the peer's own data has kept a queue full, and lost much to it.
 func (a *arrivals) overflow() bool {
 	return a.loss() >= heavyOverflow && 2*a.filled >= a.span && a.least >= evenShare*a.rate()
@@ -79,16 +84,17 @@ func (w *Monitor) reviewIntake(v View, missed float64, span time.Duration, distu
 		return
 	}
 	before := in.rate
-	if in.judge(w.current.RTT.Smoothed, now); in.rate != before {
+	if in.judge(&w.current.RTT, now); in.rate != before {
 		w.do(Action{Kind: Intake, Rate: in.rate})
 	}
 	in.sum = arrivals{}
 }
 
-func (in *intake) judge(rtt time.Duration, now mono.Time) {
+func (in *intake) judge(rtt *path.RTT, now mono.Time) {
 	switch a := &in.sum; {
 	case in.rate == 0:
-		if a.came >= intakeSample && a.overflow() && a.came/a.span.Seconds()*rtt.Seconds() < maxIntakeFlight && now >= in.rest.At {
+		narrow, ownQueue := a.within(rtt.Smoothed) < maxIntakeFlight, a.within(rtt.Smoothed-rtt.Min) >= minIntakeQueue
+		if a.came >= intakeSample && a.overflow() && narrow && ownQueue && now >= in.rest.At {
 			in.rate, in.full, in.cuts, in.calm = intakeCut*a.rate(), a.rate(), 1, 0
 		}
 	case a.refused == 0 && !a.overflow() || a.most < evenShare*in.rate || in.rate > intakeCeiling*in.full: // that path no longer holds the transfers back

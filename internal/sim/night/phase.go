@@ -230,6 +230,9 @@ func (p *phase) sumUp() {
 			p.Unfinished++
 		}
 		times = append(times, j.ended-p.began)
+		if p.Timeline != nil && j.ended-p.began > p.Limit*11/10 {
+			fmt.Fprintf(p.Timeline, "%s: %v (Nebula: %v) took %v for %.1f MB, and stalled for %v\n", p.Phase, j.Client, p.host(j.Client).Nebula, (j.ended - p.began).Round(time.Millisecond), float64(arrived(j.connections))/1e6, j.stall.Round(time.Millisecond))
+		}
 		p.Stalls += count(j.stall > longStall)
 		for _, c := range j.connections {
 			sent, resent = sent+c.Sender.Sent, resent+c.Sender.Resent

@@ -80,3 +80,13 @@ func TestACrowdLeavesADeadPathInTime(t *testing.T) {
 		})
 	}
 }
+
+// Each Nebula loses much in a queue that is not its own. A limit on its intake would outlast the crowd.
+func TestNebulasUploadsDoNotEndLongAfterTheRest(t *testing.T) {
+	t.Parallel()
+	n := crowd(2, plan.Frames)
+	n.Nebulas = true
+	if o := run(t, n)[0]; o.Last > 2*o.Limit {
+		t.Errorf("the last took %v, for a limit of %v", o.Last, o.Limit)
+	}
+}
