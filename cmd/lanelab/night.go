@@ -77,7 +77,7 @@ docs/lab.md explains the table. The exit status is 0 only if every promise was k
 	flags.DurationVar(&o.Settle, "settle", 6*time.Second, "the quiet time after the start")
 	flags.DurationVar(&o.Patience, "patience", 3*time.Minute, "how long a phase may take before its transfers count as failed")
 	flags.Float64Var(&o.NebulaShare, "stock", 0, "`share` of the render hosts that run Nebula, from 0 to 1")
-	flags.StringVar(&o.Nebula, "nebula", "", "`path` of their binary (default Nebula "+binaries.Latest+")")
+	flags.StringVar(&o.Nebula, "nebula", "", "`path` of their binary, which may be another Laneway (default Nebula "+binaries.Latest+")")
 	flags.IntVar(&o.DeadPaths, "dead", 0, "paths of each trunk that die for good, a quarter of --length into the first phase")
 	flags.IntVar(&o.SlowPaths, "slow", 0, "paths between the first two sites that have a tenth of their rate, which the limit ignores")
 	flags.IntVar(&o.Overloaded, "overload", 0, "render hosts of the second site whose daemons get 1% of a core")
@@ -200,7 +200,7 @@ func (f *nightFlags) resolve(cmd *cobra.Command) (o night.Options, subjects []ni
 		if err != nil {
 			return o, nil, err
 		}
-		o.Nebula = found[0].Binary
+		o.Nebula, o.NebulaIsLaneway = found[0].Binary, found[0].Laneway
 	}
 	parsed, err := parseSubjects(f.binaries, f.sets)
 	for _, s := range parsed {

@@ -62,6 +62,8 @@ type Options struct {
 	// NebulaShare of the render hosts run an untuned Nebula, from the path Nebula, if the subject has a tunnel.
 	NebulaShare float64
 	Nebula      string
+	// NebulaIsLaneway says that the path leads to another build of Laneway instead.
+	NebulaIsLaneway bool
 	// DeadPaths of every trunk between sites die for good, at the peak: a quarter of Farm.Length into the first burst.
 	DeadPaths int
 	// Killed are the roles whose first host in the first site has its daemon killed at the peak, and started again.
@@ -162,7 +164,7 @@ func (o Options) softwareOf(h plan.Host) software {
 	switch {
 	case o.Subject.Binary == "":
 		return noTunnel
-	case o.Subject.Laneway && !o.staysOnNebula(h):
+	case o.staysOnNebula(h) && o.NebulaIsLaneway, !o.staysOnNebula(h) && o.Subject.Laneway:
 		return laneway
 	}
 	return nebula
