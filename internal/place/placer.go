@@ -222,10 +222,10 @@ func (p *Placer) Rushed(now mono.Time) bool { return now.Sub(mono.Time(p.rushAt.
 func (p *Placer) Foresee(f *Flow, now mono.Time) {
 	// Where hosts are late, the handshake and the request may alone take over a second.
 	firstFlight := !f.established(now) || f.sent < exchangePackets
-	if f.heavy != nil || !f.opens || !firstFlight || p.light.Load() != nil {
+	if f.heavy != nil || !f.opens && !p.crowded.Load() || !firstFlight || p.light.Load() != nil {
 		return
 	}
-	if p.heldBack.Load() && p.Rushed(now) && !f.established(now) {
+	if f.opens && p.heldBack.Load() && p.Rushed(now) && !f.established(now) {
 		f.CountBulk()
 	} else if f.early == 0 && (f.precious || now < p.crowdExpected.Get()) {
 		f.early, f.due = now.Add(heavyGrace), 0
@@ -235,7 +235,7 @@ func (p *Placer) Foresee(f *Flow, now mono.Time) {
 // Repairable reports whether f is worth a stream: it is heavy, or a new connection that may meet a crowd. In a crowd a
 // transfer stays one however slow it gets, or a host with many connections would get round its share.
 func (p *Placer) Repairable(f *Flow, now mono.Time) bool {
-	return f.Heavy() || now < f.early || f.wasHeavy && p.crowded.Load()
+	return f.Heavy() || now < f.early || (f.wasHeavy || f.early != 0) && p.crowded.Load()
 }
 
 // Place returns f's lane, and whether f has just turned heavy or made a rush.
