@@ -24,8 +24,8 @@ type demand struct {
 	extra    int
 	replaced mono.Time
 	striping striping
-	// Streams leave in trains until crowdedUntil.
-	crowdedUntil mono.Time
+	// Streams leave in trains from crowdedSince to crowdedUntil.
+	crowdedSince, crowdedUntil mono.Time
 
 	// spread says that light flows add up to more than one path may carry.
 	spread     bool

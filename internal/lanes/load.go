@@ -24,7 +24,7 @@ const (
 	shareMemory = time.Second
 	crowdMemory = 3 * time.Second
 	// crowdTunnels that carry transfers are a crowd. One does so for carryMemory after a tick in which it had transferRate and a firstFlight.
-	crowdTunnels, carryMemory, firstFlight = 2 * promptTunnels, time.Second, 8 << 10
+	crowdTunnels, carryMemory, firstFlight = 2 * promptTunnels, 2 * (wire.MaxSkip + path.ReportInterval), 8 << 10
 	// No more than maxCrowdLoss is put down to the crowd.
 	maxCrowdLoss = 0.1
 	// priorRate, in bytes a second, is added to each, so that tunnels whose transfers have only begun count as equals.
@@ -51,22 +51,15 @@ type hostLoad struct {
 	// crowd is the most tunnels of late, fading with crowdMemory. Many of a crowd's transfers are stalled or between files at any time.
 	crowd float64
 	at    mono.Time
-	// carriers has the most that were carrying, in the half of carryMemory that at is in, and in the one before.
-	carriers [2]int
 }
 
 // replace changes one tunnel's part, and returns the new sum, with the crowd for its tunnels.
 func (h *hostLoad) replace(old, part load, now mono.Time) load {
 	h.sum = h.sum.plus(-1, old).plus(1, part)
 	now = max(now, h.at)
-	const half = mono.Time(carryMemory / 2)
-	for range min(now/half-h.at/half, 2) {
-		h.carriers = [2]int{0, h.carriers[0]}
-	}
-	h.carriers[0] = max(h.carriers[0], h.sum.carrying)
 	h.crowd, h.at = max(float64(h.sum.tunnels), h.crowd*(1-path.Gain(now.Sub(h.at), crowdMemory))), now
 	sum := h.sum
-	sum.tunnels, sum.carrying = int(h.crowd), max(h.carriers[0], h.carriers[1])
+	sum.tunnels = int(h.crowd)
 	return sum
 }
 

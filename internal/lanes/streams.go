@@ -1,12 +1,15 @@
 package lanes
 
-import "laneway/internal/mono"
+import (
+	"laneway/internal/mono"
+	"laneway/internal/path"
+)
 
 // directStreams tells the plane how to use streams. They outlive tunnels, so only a primary that has heard its peer's Hello has a say.
 func (k *driver) directStreams(now mono.Time) {
 	if peer := &k.greeting.peer; k.tunnel.Primary() && peer.Serial != 0 {
 		if k.hasCrowd(now) {
-			k.demand.crowdedUntil = now.Add(slowInterval) // as each change costs a leg what it has measured
+			k.demand.stayCrowded(now)
 		}
 		k.tunnel.SetStreams(k.host.Streams && peer.Streams)
 		k.tunnel.Placer().SetKeepsStreams(k.host.Stripe || k.host.EarlyAck)
@@ -15,6 +18,14 @@ func (k *driver) directStreams(now mono.Time) {
 			k.tunnel.Placer().ExpectCrowd(now)
 		}
 	}
+}
+
+// stayCrowded outlasts a lull, as each change costs a leg what it has measured. One that began as a crowd was ending has measured little.
+func (d *demand) stayCrowded(now mono.Time) {
+	if now.Sub(d.crowdedUntil) > slowInterval {
+		d.crowdedSince = now
+	}
+	d.crowdedUntil = now.Add(min(max(now.Sub(d.crowdedSince)/2, path.ReportInterval), slowInterval))
 }
 
 // hasCrowd reports whether either host has transfers with many peers.

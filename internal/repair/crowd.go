@@ -40,6 +40,11 @@ func (l *Leg) SetCrowded(crowded bool, now mono.Time) {
 	switch measured := l.Window.Rate() > 0; {
 	case l.Trains.Rationed():
 		l.pacing = byTrains
+	case l.pacing == byTrains && !crowded && l.Trains.Starting(): // its rate is only as far as it has come
+		rtt, _ := l.Window.RTT()
+		l.pacing, l.Window = byWindow, window.Controller{}
+		l.Window.Expect(rtt)
+		l.Trains.SetWaiting(false)
 	case l.pacing == byTrains && (!crowded || l.Trains.Rate() > 2*train.Fast):
 		rtt, _ := l.Window.RTT()
 		l.pacing, l.Window = outgrown, window.Controller{}

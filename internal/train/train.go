@@ -79,6 +79,9 @@ func (p *Pacer) full(inFlight int) bool {
 // Start forgets what the leg knew of its share. Until its first sample it has one train in flight.
 func (p *Pacer) Start(now mono.Time) { p.share = share{rate: p.Host.rate, began: now} }
 
+// Starting reports whether the leg has yet to find its share, by a queue or from a budget.
+func (p *Pacer) Starting() bool { return p.share.began != 0 }
+
 // SetWaiting says whether the leg has more to send than it may.
 func (p *Pacer) SetWaiting(waiting bool) {
 	if waiting && !p.waiting {
