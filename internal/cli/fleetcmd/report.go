@@ -59,7 +59,7 @@ func (o *reportOptions) run(f *fleet) (err error) {
 		asked.By = append(asked.By, strings.TrimSpace(pattern))
 	}
 	for _, dir := range o.with {
-		if _, err := os.ReadDir(dir); err != nil {
+		if err := archive.Check(dir); err != nil {
 			return fmt.Errorf("--with: %w", err)
 		}
 	}

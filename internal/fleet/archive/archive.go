@@ -3,7 +3,9 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/netip"
 	"os"
@@ -90,7 +92,7 @@ type file struct {
 	size int64
 }
 
-// list returns the files of some folders, oldest first. A folder need not exist.
+// list returns the files of some folders, oldest first. A folder need not exist. Of copies of one file, it has the longest.
 func list(dirs ...string) (files []file, err error) {
 	for _, dir := range dirs {
 		entries, err := os.ReadDir(dir)
@@ -106,6 +108,16 @@ func list(dirs ...string) (files []file, err error) {
 			}
 		}
 	}
-	slices.SortStableFunc(files, func(a, b file) int { return a.hour.Compare(b.hour) })
-	return files, nil
+	name := func(f file) string { return filepath.Base(f.path) }
+	slices.SortFunc(files, func(a, b file) int { return cmp.Or(cmp.Compare(name(a), name(b)), cmp.Compare(b.size, a.size)) })
+	return slices.CompactFunc(files, func(a, b file) bool { return name(a) == name(b) }), nil
+}
+
+// Check returns an error unless a folder has summaries.
+func Check(dir string) error {
+	files, err := list(dir)
+	if err == nil && len(files) == 0 {
+		err = fmt.Errorf("%s has no summaries: give a copy of the folder %q in an authority's directory", dir, Folder)
+	}
+	return err
 }

@@ -14,6 +14,9 @@ import (
 	"laneway/internal/units"
 )
 
+// longestAgo leaves room for an archive that was copied long ago.
+const longestAgo = 366 * 24 * time.Hour
+
 // Options says what to report on.
 type Options struct {
 	// Dirs are the archives of one authority or more.
@@ -31,6 +34,9 @@ func (o Options) Check() error {
 		if _, err := path.Match(pattern, ""); err != nil {
 			return fmt.Errorf("%q is not a pattern of groups, such as site-*", pattern)
 		}
+	}
+	if o.Now.Sub(o.Since) > longestAgo {
+		return errors.New("the report cannot begin over a year ago: summaries are kept for a week")
 	}
 	if !o.Since.Before(o.Until) {
 		return errors.New("the report must begin before it ends, and before now")

@@ -116,6 +116,10 @@ func TestCleanNightHasNoFindingsHoweverItIsDivided(t *testing.T) {
 	f := newFarm(30, 2*time.Hour, 20*time.Minute, 25*time.Minute)
 	f.hosts[0].silent = true // so only its clients tell of what it sent
 	o := f.record(t)
+	o.Dirs = append(o.Dirs, t.TempDir()) // a copy, which must not count twice
+	if err := os.CopyFS(o.Dirs[1], os.DirFS(o.Dirs[0])); err != nil {
+		t.Fatal(err)
+	}
 	for by, name := range map[string]string{"site-*": "site-0 to site-1", "network": "172.16.0.0/16 to 172.17.0.0/16", "*": "filer+site-0 to render+site-1"} {
 		o.By = []string{by}
 		r := build(t, o)
