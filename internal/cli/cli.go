@@ -130,7 +130,7 @@ func newRoot(version string) *cobra.Command {
 	group("look", "Look at a running daemon:", newStatus(), newTop(), newFlows(), newPing(), newDoctor(), newProfile())
 	group("change", "Change a running daemon:", newReload(), newUpgrade(), newClose(), newCtl())
 	group("use", "Reach the overlay with no TUN device:", newNC())
-	group("setup", "Set up a host:", certcmd.Init(fleetcmd.OpenToSign), fleetcmd.Join(), fleetcmd.Run(), fleetcmd.Agent(version), fleetcmd.Fleet(), certcmd.Cert(fleetcmd.OpenToSign), newGuard())
+	group("setup", "Set up a host:", certcmd.Init(fleetcmd.OpenToSign), fleetcmd.Join(), fleetcmd.Leave(), fleetcmd.Run(), fleetcmd.Agent(version), fleetcmd.Fleet(), certcmd.Cert(fleetcmd.OpenToSign), newGuard())
 	root.AddCommand(newMan(version), newRestoreDevice())
 	return root
 }

@@ -76,10 +76,10 @@ func (a *Authority) census(ctx context.Context) []sample {
 		return []sample{up}
 	}
 	up.value = 1
-	states := map[string]int{"online": 0, "offline": 0, "not_joined": 0, "revoked": 0}
+	states := map[string]int{"online": 0, "offline": 0, "not_joined": 0, "revoked": 0, "ended": 0}
 	troubled, behind := map[string]int{string(api.Warning): 0, string(api.Failure): 0}, 0
 	for _, h := range s.Hosts {
-		states[hostState(h)]++
+		states[h.State()]++
 		if h.Online && h.Serial < s.Serial {
 			behind++
 		}
@@ -108,18 +108,6 @@ func (a *Authority) census(ctx context.Context) []sample {
 		countedBy("phase", phases, sample{name: "authorities", help: "The fleet's authorities."}),
 		countedBy("check", problems, sample{name: "problem", help: "1 for each problem of the fleet as a whole."}),
 	)
-}
-
-func hostState(h admin.HostStatus) string {
-	switch {
-	case h.Revoked:
-		return "revoked"
-	case h.Online:
-		return "online"
-	case h.Joined:
-		return "offline"
-	}
-	return "not_joined"
 }
 
 func countedBy(name string, counts map[string]int, like sample) (all []sample) {

@@ -44,12 +44,14 @@ type tokenJSON struct {
 	Uses           int            `json:"uses"`
 	Used           int            `json:"used"`
 	Withdrawn      bool           `json:"withdrawn"`
+	Until          time.Time      `json:"until,omitzero"`
+	Replaces       bool           `json:"replaces,omitempty"` // the host with that Name
 }
 
 func describeToken(t *store.Token) *tokenJSON {
 	return &tokenJSON{
 		ID: t.ID(), Name: t.Name, Groups: append([]string{}, t.Groups...), UnsafeNetworks: t.UnsafeNetworks, LifetimeS: t.Lifetime.Seconds(),
-		Ephemeral: t.Ephemeral, Expires: t.Expires, Uses: t.Uses, Used: t.Used, Withdrawn: t.Withdrawn,
+		Ephemeral: t.Ephemeral, Expires: t.Expires, Uses: t.Uses, Used: t.Used, Withdrawn: t.Withdrawn, Until: t.Until, Replaces: t.Replaces != "",
 	}
 }
 

@@ -168,7 +168,7 @@ func onEachDatabase(t *testing.T, test func(*testing.T, *rig), initFlags ...stri
 func laneway(ctx context.Context, args ...string) (string, error) {
 	var out strings.Builder
 	root := &cobra.Command{SilenceErrors: true, SilenceUsage: true}
-	root.AddCommand(certcmd.Init(OpenToSign), certcmd.Cert(OpenToSign), Fleet(), Join())
+	root.AddCommand(certcmd.Init(OpenToSign), certcmd.Cert(OpenToSign), Fleet(), Join(), Leave())
 	root.SetArgs(args)
 	root.SetOut(&out)
 	root.SetErr(&out)

@@ -88,7 +88,7 @@ func countProblems(s *admin.Status) int {
 func summarise(s *admin.Status) string {
 	var live, online, current int
 	for _, h := range s.Hosts {
-		if !h.Revoked {
+		if !h.Revoked && !h.Ended {
 			live++
 		}
 		if h.Online {
@@ -117,7 +117,7 @@ func hostRows(hosts []admin.HostStatus) [][]string {
 			checks = append(checks, p.Check)
 		}
 		rows = append(rows, []string{
-			h.Name, h.Address.String(), stateOf(h), serial, fmt.Sprintf("%.32s", h.Version), left, strings.Join(h.Groups, ","), settingsCell(h.Settings), strings.Join(checks, ","),
+			h.Name, h.Address.String(), strings.ReplaceAll(h.State(), "_", " "), serial, fmt.Sprintf("%.32s", h.Version), left, strings.Join(h.Groups, ","), settingsCell(h.Settings), strings.Join(checks, ","),
 		})
 	}
 	if !slices.ContainsFunc(hosts, func(h admin.HostStatus) bool { return h.Settings != nil }) {
@@ -127,18 +127,6 @@ func hostRows(hosts []admin.HostStatus) [][]string {
 		}
 	}
 	return rows
-}
-
-func stateOf(h admin.HostStatus) string {
-	switch {
-	case h.Revoked:
-		return "revoked"
-	case h.Online:
-		return "online"
-	case h.Joined:
-		return "offline"
-	}
-	return "not joined"
 }
 
 // listProblems comes last, where the table of a large fleet does not push it off the screen.

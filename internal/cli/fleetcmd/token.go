@@ -28,9 +28,9 @@ const (
 )
 
 type tokenOptions struct {
-	grant                  store.Token
-	groups, unsafeNetworks string
-	expires                time.Duration
+	grant                         store.Token
+	groups, unsafeNetworks, until string
+	expires                       time.Duration
 }
 
 func tokenCommand() *cobra.Command {
@@ -43,7 +43,9 @@ It cannot be shown again.
 
 An ephemeral host has a certificate of hours. Once it is gone and that has expired, its name and address come free.`,
 		Example: `  laneway fleet token --groups files --name files-1
-  laneway fleet token --groups render,spot --uses 500 --ephemeral`,
+  laneway fleet token --groups render,spot --uses 500 --ephemeral
+  laneway fleet token --replace render-17
+  laneway fleet token --groups vendor --until 2027-03-31`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := o.complete(cmd); err != nil {
@@ -60,6 +62,11 @@ An ephemeral host has a certificate of hours. Once it is gone and that has expir
 	f.DurationVar(&o.expires, "expires", 24*time.Hour, "how long the token is good for")
 	f.BoolVar(&o.grant.Ephemeral, "ephemeral", false, "forget each host once it is gone")
 	f.DurationVar(&o.grant.Lifetime, "lifetime", 0, "how long each certificate is valid (default 2160h, which is 90 days, or 12h if ephemeral)")
+	f.StringVar(&o.until, "until", "", "shut its hosts out after this `DATE`, such as 2027-03-31 in this machine's time zone, or at 2027-03-31T18:00:00Z")
+	f.StringVar(&o.grant.Replaces, "replace", "", "give a new key the name, address and groups of the host with this `NAME`, and revoke that as it joins")
+	for _, other := range []string{"groups", "unsafe-networks", "name", "uses", "ephemeral"} {
+		cmd.MarkFlagsMutuallyExclusive("replace", other)
+	}
 	cmd.AddCommand(
 		&cobra.Command{Use: "list", Short: "List the tokens that can still be used", Args: cobra.NoArgs, RunE: onFleet(listTokens)},
 		&cobra.Command{
@@ -82,6 +89,8 @@ func (o *tokenOptions) complete(cmd *cobra.Command) (err error) {
 	switch {
 	case g.Uses < 1:
 		return errors.New("--uses must be at least 1")
+	case cmd.Flags().Changed("replace") && g.Replaces == "":
+		return errors.New("--replace takes a host's name or overlay address")
 	case o.expires <= 0:
 		return errors.New("--expires must be positive")
 	case g.Lifetime < leastLifetime:
@@ -92,8 +101,32 @@ func (o *tokenOptions) complete(cmd *cobra.Command) (err error) {
 		return fmt.Errorf("--name: %w", badName)
 	}
 	g.Groups, g.Expires = certcmd.SplitList(o.groups), time.Now().Add(o.expires).UTC()
+	if cmd.Flags().Changed("until") { // so an empty variable makes no lasting member
+		if g.Until, err = parseUntil(o.until, time.Now()); err != nil {
+			return err
+		}
+		if g.Until.Before(g.Expires) {
+			g.Expires = g.Until
+		}
+	}
 	g.UnsafeNetworks, err = certcmd.ParseNetworks("--unsafe-networks", o.unsafeNetworks)
 	return err
+}
+
+// parseUntil takes a date for the end of that day.
+func parseUntil(text string, now time.Time) (time.Time, error) {
+	text = strings.TrimSpace(text)
+	until, err := time.Parse(time.RFC3339, text)
+	if day, notDate := time.ParseInLocation(time.DateOnly, text, now.Location()); notDate == nil {
+		until, err = day.AddDate(0, 0, 1), nil
+	}
+	switch {
+	case err != nil:
+		return until, fmt.Errorf("--until: %.40q is not like 2027-03-31 or 2027-03-31T18:00:00Z", text)
+	case !until.After(now):
+		return until, fmt.Errorf("--until: %s is in the past", text)
+	}
+	return until.UTC(), nil
 }
 
 func (o *tokenOptions) run(f *fleet, _ []string) error {
@@ -126,6 +159,12 @@ func listTokens(f *fleet, _ []string) error {
 		}
 		if len(t.UnsafeNetworks) > 0 {
 			certificates += fmt.Sprint(", routing for ", t.UnsafeNetworks)
+		}
+		if !t.Until.IsZero() {
+			certificates += ", until " + t.Until.Format(time.RFC3339)
+		}
+		if t.Replaces != "" {
+			certificates += ", in place of that host's"
 		}
 		if t.Usable(time.Now()) {
 			*f.outcome.Tokens = append(*f.outcome.Tokens, *describeToken(t))

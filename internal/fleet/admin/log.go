@@ -75,7 +75,7 @@ func inferEntries(tx *store.Tx) (entries []store.Entry, err error) {
 			add(store.HostEntry(store.ActionGroups, h), h.Grant.Changed)
 		}
 		if h.ShutOut() {
-			addFor(h, store.HostEntry(store.ActionRevoke, h), h.Expelled)
+			addFor(h, store.HostEntry(h.Departure(), h), h.Expelled)
 		}
 	}
 	for _, ca := range trust.CAs {

@@ -87,7 +87,7 @@ func (c *census) hostProblems(h HostStatus, row *store.Host) (found problems) {
 	}
 	if left := h.Expires.Sub(c.now); (!h.Joined && !h.Online || row.MayNotFollow(c.reports[row.ID])) && left < expiryNotice {
 		found.add("certificate", severityOf(left), "laneway fleet export "+h.Address.String(), "Its certificate %s.", expiry(left))
-	} else if h.Joined && !h.Online && !h.Ephemeral && left < min(expiryNotice, row.Membership.Lifetime/4) {
+	} else if h.Joined && !h.Online && !h.Ephemeral && !row.IsLast(h.Expires) && left < min(expiryNotice, row.Membership.Lifetime/4) {
 		found.add("certificate", severityOf(left), "let it reach the authority, which then renews it", "Its certificate %s.", expiry(left))
 	}
 	holders := c.holders[h.Address]

@@ -47,8 +47,26 @@ type HostStatus struct {
 	Problems   []protocol.Problem `json:"problems"`
 	// BoostedUntil is when its boost ends, if it has one.
 	BoostedUntil time.Time `json:"boosted_until,omitzero"`
+	// Until is absent unless the host is a guest, and Ended says that its time is up.
+	Until time.Time `json:"until,omitzero"`
+	Ended bool      `json:"ended,omitempty"`
 	// Settings is absent if the shared rules have none for it. Its State may also be SettingsPending or SettingsNotApplied.
 	Settings *protocol.Settings `json:"settings,omitempty"`
+}
+
+// State is revoked, ended, online, offline or not_joined.
+func (h HostStatus) State() string {
+	switch {
+	case h.Revoked:
+		return "revoked"
+	case h.Ended:
+		return "ended"
+	case h.Online:
+		return "online"
+	case h.Joined:
+		return "offline"
+	}
+	return "not_joined"
 }
 
 // census is one consistent reading of the database.
@@ -109,7 +127,7 @@ func (c *census) readLedgers(tx *store.Tx) error {
 	return err
 }
 
-// Status describes the fleet. It leaves out revoked hosts once their certificates have ended.
+// Status describes the fleet. It leaves out revoked hosts once their certificates have ended, and those that have left.
 func (a Admin) Status(ctx context.Context) (*Status, error) {
 	c := &census{now: a.Now(), holders: map[netip.Addr][]*store.Host{}}
 	if err := a.Store.View(ctx, c.read); err != nil {
@@ -132,7 +150,7 @@ func (a Admin) Status(ctx context.Context) (*Status, error) {
 		}
 	}
 	for _, h := range c.hosts {
-		if !h.ShutOut() || c.now.Before(h.Lapses()) {
+		if !h.ShutOut() || !h.Left && c.now.Before(h.Lapses()) {
 			s.Hosts = append(s.Hosts, c.describe(h))
 		}
 	}
@@ -143,7 +161,7 @@ func (a Admin) Status(ctx context.Context) (*Status, error) {
 
 func sortHosts(hosts []HostStatus) {
 	slices.SortFunc(hosts, func(a, b HostStatus) int {
-		return cmp.Or(units.CompareNames(a.Name, b.Name), a.Address.Compare(b.Address))
+		return cmp.Or(units.CompareNames(a.Name, b.Name), a.Address.Compare(b.Address), cmp.Compare(a.State(), b.State())) // a revoked key last
 	})
 }
 
@@ -161,7 +179,9 @@ func (c *census) describe(h *store.Host) HostStatus {
 	if r != nil {
 		s.Online, s.Serial, s.Version, s.Expires, s.LastSeen = r.Online && !h.ShutOut(), r.Serial, r.Version, r.Expires, r.Seen.UTC()
 	}
-	if !h.ShutOut() {
+	if s.Until, s.Ended = h.Until(), h.Ended(c.now); s.Ended {
+		s.Online, s.Settings = false, nil
+	} else if !h.ShutOut() {
 		s.Problems = append(s.Problems, c.hostProblems(s, h)...)
 		s.Problems = append(s.Problems, c.deniedGroup(h)...)
 	} else {

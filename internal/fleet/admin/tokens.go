@@ -14,7 +14,7 @@ import (
 	"laneway/internal/fleet/store"
 )
 
-// NewToken stores a grant, whose Hash it fills in, and returns the only copy of its secret.
+// NewToken stores a grant, whose Hash it fills in, and whose Replaces is a name or an address, and returns the only copy of its secret.
 func (a Admin) NewToken(ctx context.Context, grant *store.Token) (token protocol.Token, err error) {
 	a.successor = store.AnySuccessor  // and a token that is lost admits nobody
 	_, _ = rand.Read(token.Secret[:]) // it never fails
@@ -40,6 +40,11 @@ func (a Admin) NewToken(ctx context.Context, grant *store.Token) (token protocol
 		}
 		if err := checkGrant(ca, grant); err != nil {
 			return err
+		}
+		if grant.Replaces != "" {
+			if err := bindReplacement(tx, grant); err != nil {
+				return err
+			}
 		}
 		token.Key = trust.Key
 		return tx.PutToken(grant)

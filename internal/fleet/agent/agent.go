@@ -251,6 +251,11 @@ func (s *State) authorities(cfg *config.Config) []config.HostPort {
 	return slices.Concat(s.Policy.Authorities, cfg.Fleet.Authorities)
 }
 
+// NewClient is for a command on the host.
+func (s *State) NewClient(cfg *config.Config) *protocol.Client {
+	return protocol.NewClient(s.dialer(cfg, nil, func() []config.HostPort { return s.authorities(cfg) }))
+}
+
 // dialer returns one that asks for the authorities at each connection.
 func (s *State) dialer(cfg *config.Config, network protocol.Network, authorities func() []config.HostPort) *protocol.Dialer {
 	return &protocol.Dialer{Key: s.Policy.Key, Mark: cfg.Listen.SoMark, Network: network, Addresses: authorities}

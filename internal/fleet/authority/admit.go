@@ -62,8 +62,14 @@ func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from cal
 	if err := checkToken(token, a.Now()); err != nil {
 		return nil, err
 	}
-	switch {
-	case h == nil && j.Certificate == "":
+	var replaced []*store.Host
+	switch isNew := h == nil && j.Certificate == ""; {
+	case token.Replaces != "" && !isNew:
+		err = forbid("token %s is for a new key: join in an empty directory", token.ID())
+	case token.Replaces != "":
+		h = &store.Host{ID: from.id()}
+		replaced, err = a.replace(tx, h, trust, from, j, token)
+	case isNew:
 		h = &store.Host{ID: from.id()}
 		err = a.enrol(tx, h, trust, e, from, j, token)
 	case isUnfinished(h, j):
@@ -75,12 +81,17 @@ func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from cal
 	if err != nil {
 		return nil, err
 	}
-	h.Membership, h.Changed = &store.Membership{Token: hash, Lifetime: token.Lifetime, Ephemeral: token.Ephemeral, Adopted: j.Certificate != ""}, store.Later(a.Now(), h.Changed)
-	h.Membership.Since = time.Now().UTC()
+	h.Membership, h.Changed = token.Membership(), store.Later(a.Now(), h.Changed)
+	h.Membership.Adopted, h.Membership.Since = j.Certificate != "", time.Now().UTC()
 	defer tx.ActAs(from.addr.Addr().Unmap().String())()
 	token.Used++
 	if err := tx.PutToken(token); err != nil {
 		return nil, err
+	}
+	for _, old := range replaced {
+		if err := tx.PutHost(old); err != nil {
+			return nil, err
+		}
 	}
 	return h, tx.PutHost(h)
 }
@@ -122,7 +133,7 @@ func (a *authority) enrol(tx *store.Tx, h *store.Host, trust *store.Trust, e *ed
 	for i := range h.Issued {
 		h.Issued[i].Blocked = true
 	}
-	if err := a.Keys.Issue(trust, h, []cert.TBSCertificate{subject}, token.Lifetime, a.Now()); err != nil {
+	if err := a.Keys.Issue(trust, h, []cert.TBSCertificate{subject}, token.Membership().LifetimeAt(a.Now()), a.Now()); err != nil {
 		return protocol.Refuse(http.StatusConflict, "%v", err)
 	}
 	return nil
@@ -181,7 +192,7 @@ func (a *authority) adopt(tx *store.Tx, h *store.Host, trust *store.Trust, e *ed
 		}
 		h.Adopt(certs, a.Now())
 	}
-	return h, cmp.Or(checkFits(token, h.Current.Name), checkKeepsAddress(h, token), checkKeepsName(h, j))
+	return h, cmp.Or(checkFits(token, h.Current.Name), checkKeepsAddress(h, token), checkKeepsName(h, j), checkGuest(h, token))
 }
 
 // checkKeepsAddress spares a host whose join a restore has lost. That has only a certificate as short as the token's.

@@ -52,6 +52,7 @@ func (a *authority) serveHTTPS(ctx context.Context, listener net.Listener) error
 	})
 	mux.Handle("POST "+protocol.JoinPath, endpoint[protocol.Join, protocol.Update]{a, protocol.MaxRequest, a.screenSource, a.join})
 	mux.Handle("POST "+protocol.SyncPath, endpoint[protocol.Sync, protocol.Update]{a, protocol.MaxRequest, a.screenStranger, a.sync})
+	mux.Handle("POST "+protocol.LeavePath, endpoint[protocol.Leave, protocol.Update]{a, protocol.MaxRequest, a.screenStranger, a.leave})
 	mux.Handle("POST "+protocol.RestorePath, endpoint[protocol.Restore, protocol.Update]{a, protocol.MaxTransfer, a.screenRestore, a.restore})
 	mux.Handle("POST "+protocol.ListedPath, endpoint[protocol.Lookup, policy.Holders]{a, protocol.MaxRequest, a.screenMember, (&holders{authority: a, turn: newTurn()}).lookUp})
 	if a.Summaries != nil {
@@ -101,7 +102,7 @@ func (a *authority) screenRestore(ctx context.Context, from caller) error {
 
 func (a *authority) screenMember(ctx context.Context, from caller) error {
 	h, err := store.Read(ctx, a.Store, func(tx *store.Tx) (*store.Host, error) { return tx.Host(from.id()) })
-	if err == nil && (h == nil || h.ShutOut()) {
+	if err == nil && (h == nil || h.ShutOut() || h.Ended(a.Now())) {
 		return forbid("that key is not one of this fleet's hosts'")
 	}
 	return err

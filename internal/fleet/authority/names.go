@@ -49,7 +49,7 @@ func checkName(tx *store.Tx, rules *policy.Rules, token *store.Token, name, host
 	if err != nil {
 		return err
 	}
-	holders = slices.DeleteFunc(holders, func(h *store.Host) bool { return h.ID == hostID })
+	holders = slices.DeleteFunc(holders, func(h *store.Host) bool { return h.ID == hostID || h.Left })
 	if i := slices.IndexFunc(holders, func(h *store.Host) bool { return !h.ShutOut() || h.Ephemeral() }); i >= 0 {
 		return protocol.Refuse(http.StatusConflict, "the name %s is taken, by the host at %s", name, holders[i].Current.Addrs[0])
 	}

@@ -19,7 +19,7 @@ import (
 // renewalIsDue is true from about half of either certificate's life. The jitter of a tenth parts the hosts that joined together.
 // It is also true of one that a fast clock has dated in the future.
 func renewalIsDue(h *store.Host, e *edition, now time.Time) bool {
-	if h.Membership == nil || h.ShutOut() {
+	if h.Membership == nil || h.ShutOut() || h.Ended(now) {
 		return false
 	}
 	lifetime := h.Membership.Lifetime
@@ -28,7 +28,7 @@ func renewalIsDue(h *store.Host, e *edition, now time.Time) bool {
 	return err != nil || slices.ContainsFunc(certs, func(c cert.Certificate) bool {
 		left := c.NotAfter().Sub(now) - protocol.PollTime // by the host's next request
 		return c.Issuer() != e.caFingerprint || c.NotBefore().After(now.Add(pki.ClockSlack)) || h.Withholds(c) ||
-			left < lifetime/20*9+jitter && !keyring.EndsWith(c.NotAfter(), e.ca)
+			left < lifetime/20*9+jitter && !keyring.EndsWith(c.NotAfter(), e.ca) && !h.IsLast(c.NotAfter())
 	})
 }
 

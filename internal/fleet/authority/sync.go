@@ -128,6 +128,9 @@ func (a *authority) recognise(ctx context.Context, r *syncRequest) (err error) {
 	if r.host.ShutOut() {
 		return errRevoked
 	}
+	if r.host.Ended(a.Now()) {
+		return forbid("this host was a guest until %s", r.host.Until().UTC().Format(time.RFC3339))
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 
 // Issue signs one certificate for each subject, and assigns them to a host. They end with the CA if that ends sooner.
 func (k *Keyring) Issue(trust *store.Trust, h *store.Host, subjects []cert.TBSCertificate, lifetime time.Duration, now time.Time) error {
+	if lifetime <= 0 { // which Sign would take for the CA's
+		return errors.New("the host is a guest whose time is up")
+	}
 	signer, err := k.Signer(trust)
 	if err != nil {
 		return err
@@ -64,7 +68,7 @@ func (k *Keyring) Reissue(trust *store.Trust, h *store.Host, now time.Time, chan
 		lifetime = max(lifetime, Lifetime(c))
 	}
 	if h.Membership != nil {
-		lifetime = h.Membership.Lifetime
+		lifetime = h.Membership.LifetimeAt(now)
 	}
 	return k.Issue(trust, h, subjects, lifetime, now)
 }
@@ -72,10 +76,24 @@ func (k *Keyring) Reissue(trust *store.Trust, h *store.Host, now time.Time, chan
 // WithoutGroups returns the PEM of a host's certificates, signed again with none. They are on record, but renewals do not copy them.
 func (k *Keyring) WithoutGroups(trust *store.Trust, h *store.Host, lifetime time.Duration, now time.Time) (string, error) {
 	spare := *h
-	spare.Membership = &store.Membership{Lifetime: lifetime}
+	spare.Membership = &store.Membership{Lifetime: lifetime, Until: h.Until()}
 	err := k.Reissue(trust, &spare, now, func(subject *cert.TBSCertificate) { subject.Groups = nil })
 	h.Issued = spare.Issued
 	return spare.Certificate, err
+}
+
+// Succeed gives next, which has another public key, the certificates that a renewal would give old.
+func (k *Keyring) Succeed(trust *store.Trust, old, next *store.Host, key []byte, m *store.Membership, now time.Time) error {
+	spare := *old
+	spare.Issued, spare.Membership = slices.Clone(old.Issued), m
+	if err := k.Reissue(trust, &spare, now, func(subject *cert.TBSCertificate) { subject.PublicKey = key }); err != nil {
+		return err
+	}
+	certs, err := spare.Certs()
+	if err == nil {
+		next.Assign(certs, now, store.Chosen)
+	}
+	return err
 }
 
 // Lifetime returns the duration for which a certificate was signed, if it was backdated as ours are.

@@ -71,6 +71,11 @@ func (c *Client) Join(ctx context.Context, j Join) (*Update, error) {
 	return call[Update](ctx, c, JoinPath, j, replyTime)
 }
 
+// Leave returns once a restore would not bring the host back.
+func (c *Client) Leave(ctx context.Context) (*Update, error) {
+	return call[Update](ctx, c, LeavePath, Leave{}, replyTime)
+}
+
 // Sync returns whatever is newer than s.
 func (c *Client) Sync(ctx context.Context, s Sync) (*Update, error) {
 	return call[Update](ctx, c, SyncPath, s, PollTime+replyTime)

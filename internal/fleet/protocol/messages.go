@@ -16,6 +16,7 @@ import (
 const (
 	HelloPath   = "/v1/hello"
 	JoinPath    = "/v1/join"
+	LeavePath   = "/v1/leave"
 	SyncPath    = "/v1/sync"
 	RestorePath = "/v1/restore"
 )
@@ -49,6 +50,9 @@ type Join struct {
 	// DryRun changes nothing. A request that would succeed is answered with the Policy and Invalid.
 	DryRun bool `json:"dry_run,omitempty"`
 }
+
+// Leave ends an ephemeral host. Repeating it changes nothing more.
+type Leave struct{}
 
 // Sync reports a host's state, and asks for whatever is newer.
 type Sync struct {

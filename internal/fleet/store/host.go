@@ -34,6 +34,8 @@ type Host struct {
 	Revoked bool      `json:"revoked,omitempty"`
 	// Expelled is when "fleet revoke" first named the machine. An entry of a blocklist names only a key.
 	Expelled time.Time `json:"expelled,omitzero"`
+	// Left says that it is Revoked at its own wish.
+	Left bool `json:"left,omitempty"`
 	// Witness says that the host has stored the ledger, as a lighthouse.
 	Witness bool `json:"witness,omitempty"`
 	// Export is nil until "fleet export" has something to remember.
@@ -60,6 +62,27 @@ type Membership struct {
 	Adopted bool `json:"adopted,omitempty"`
 	// Since is when it joined, by the clock that dates its reports.
 	Since time.Time `json:"since,omitzero"`
+	// Until is zero unless the host is a guest. The fleet signs it no certificate that ends later.
+	Until time.Time `json:"until,omitzero"`
+}
+
+// LifetimeAt returns that of a certificate which is signed at some time. It is not positive once a guest's time is up.
+func (m *Membership) LifetimeAt(now time.Time) time.Duration {
+	if m.Until.IsZero() {
+		return m.Lifetime
+	}
+	return min(m.Lifetime, m.Until.Sub(now))
+}
+
+// Until is zero for a host that is no guest.
+func (h *Host) Until() time.Time { return cmp.Or(h.Membership, new(Membership)).Until }
+
+// Ended reports whether the host is a guest whose time is up.
+func (h *Host) Ended(now time.Time) bool { return !h.Until().IsZero() && !now.Before(h.Until()) }
+
+// IsLast reports whether a certificate ends with a guest's time, to within the second that it counts in.
+func (h *Host) IsLast(notAfter time.Time) bool {
+	return !h.Until().IsZero() && h.Until().Unix()-notAfter.Unix() <= 1
 }
 
 // Issued describes a certificate.
@@ -215,6 +238,7 @@ func (h *Host) merge(other *Host) {
 		h.Grant = other.Grant
 	}
 	h.Revoked, h.Witness = h.Revoked || other.Revoked, h.Witness || other.Witness
+	h.Left = h.Left || other.Left
 	h.Export = laterExport(h.Export, other.Export)
 	if other.Expelled.After(h.Expelled) {
 		h.Expelled = other.Expelled

@@ -34,6 +34,7 @@ const (
 	ActionSign     Action = "sign" // a key was given a certificate with other rights, or its first, and not by a token
 	ActionGroups   Action = "groups"
 	ActionRevoke   Action = "revoke"
+	ActionLeave    Action = "leave"
 	ActionBlock    Action = "block" // certificates that are not on record
 	ActionRules    Action = "rules"
 	ActionCA       Action = "ca"
@@ -41,7 +42,7 @@ const (
 )
 
 // Actions lists them.
-var Actions = []Action{ActionFound, ActionToken, ActionWithdraw, ActionJoin, ActionSign, ActionGroups, ActionRevoke, ActionBlock, ActionRules, ActionCA, ActionBoost}
+var Actions = []Action{ActionFound, ActionToken, ActionWithdraw, ActionJoin, ActionSign, ActionGroups, ActionRevoke, ActionLeave, ActionBlock, ActionRules, ActionCA, ActionBoost}
 
 // Entry is one change. "laneway fleet log --json" prints it, so fields are added but never renamed.
 type Entry struct {
@@ -79,7 +80,7 @@ func (tx *Tx) Log(e Entry) {
 func (tx *Tx) putLog() error {
 	for entries := range slices.Chunk(tx.entries, maxLogRow) {
 		memory := ledgerSpotMemory
-		if slices.ContainsFunc(entries, func(e Entry) bool { return e.Action != ActionJoin || !e.Ephemeral }) {
+		if slices.ContainsFunc(entries, func(e Entry) bool { return e.Action != ActionJoin && e.Action != ActionLeave || !e.Ephemeral }) {
 			memory = ledgerLogMemory
 		}
 		id := fmt.Sprintf("%s%d-%08x", logPrefix, tx.head, rand.Uint32())

@@ -19,6 +19,14 @@ func HostEntry(action Action, h *Host) Entry {
 	return e
 }
 
+// Departure says how a host has come to be shut out.
+func (h *Host) Departure() Action {
+	if h.Left {
+		return ActionLeave
+	}
+	return ActionRevoke
+}
+
 // logHost takes nil for a new key.
 func (tx *Tx) logHost(old, h *Host) {
 	if tx.actor == "" {
@@ -36,7 +44,7 @@ func (tx *Tx) logHost(old, h *Host) {
 		tx.Log(e)
 	}
 	if h.ShutOut() && (old == nil || !old.ShutOut()) {
-		tx.Log(HostEntry(ActionRevoke, h))
+		tx.Log(HostEntry(h.Departure(), h))
 	}
 }
 
@@ -63,6 +71,12 @@ func (tx *Tx) logToken(t *Token) error {
 		e.Action, e.Detail = ActionToken, fmt.Sprintf("uses %d, expires %s, certificates of %v", t.Uses, t.Expires.UTC().Format(time.RFC3339), t.Lifetime)
 		if len(t.UnsafeNetworks) > 0 {
 			e.Detail += fmt.Sprint(", routes for ", t.UnsafeNetworks)
+		}
+		if !t.Until.IsZero() {
+			e.Detail += ", guests until " + t.Until.UTC().Format(time.RFC3339)
+		}
+		if t.Replaces != "" {
+			e.Detail += ", replaces that machine"
 		}
 		tx.Log(e)
 	case t.Withdrawn:

@@ -21,6 +21,15 @@ type Token struct {
 	Uses           int            `json:"uses"`
 	Used           int            `json:"used"`
 	Withdrawn      bool           `json:"withdrawn,omitempty"`
+	// Until is as in Membership.
+	Until time.Time `json:"until,omitzero"`
+	// Replaces is the ID of a host whose machine's name, address and rights go to the one that joins, in place of the above.
+	Replaces string `json:"replaces,omitempty"`
+}
+
+// Membership returns what a host keeps of the token.
+func (t *Token) Membership() *Membership {
+	return &Membership{Token: t.Hash, Lifetime: t.Lifetime, Ephemeral: t.Ephemeral, Until: t.Until}
 }
 
 // ID is short enough to type, and gives nothing away.
