@@ -73,6 +73,7 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 | [The log](fleet-log.md) | Where the record of changes is kept, so that a restore loses none |
 | [The agent](fleet-agent.md) | How a stock Nebula follows a fleet, and what it still lacks |
 | [A machine's life](fleet-machines.md) | Reimaging, guests, and hosts that leave |
+| [Identities](fleet-identities.md) | An ID token stands for a token of one use |
 | [Crowds](fleet-crowds.md) | Joins and renewals are committed in groups |
 | [A host that starts](starting-gate.md) | It admits nobody until its policy is confirmed |
 | [No TUN device](userspace.md), [no UDP](tcp-carrier.md) | Rented containers run on gVisor's TCP/IP, and fall back to TLS to a relay |

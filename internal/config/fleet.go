@@ -26,6 +26,7 @@ type SharedRules struct {
 	Cipher      Cipher
 	Firewall    RuleSet            // for every host
 	Groups      map[string]RuleSet // for the hosts of one group
+	Identities  []Identity
 	Trunks      []SiteCap
 	Settings    Shared // for every host
 	// GroupSettings are in the order of the file, and have only the groups with any.
@@ -58,6 +59,7 @@ func ParseSharedRules(name string, data []byte) (*SharedRules, error) {
 		live("cipher", &s.Cipher, oneOf(CipherAES, CipherChaChaPoly)),
 		live("firewall", &s.Firewall, ruleSet),
 		live("groups", &s.Groups, s.groups),
+		live("identities", &s.Identities, listOf(identity)),
 		live("trunks", &s.Trunks, siteCaps),
 		live("settings", &s.Settings, shared),
 	} {

@@ -12,17 +12,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"laneway/internal/config"
+	"laneway/internal/fleet/identity"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/pki"
 )
 
-const tokenVariable = "LANEWAY_TOKEN"
+const (
+	tokenVariable = "LANEWAY_TOKEN"
+	idTokenHelp   = "join by the ID token of OpenID Connect in this `PATH`, with a token from 'laneway fleet token --public'"
+)
 
 type joinOptions struct {
-	dir, name, tokenFile string
-	timeout              time.Duration
-	ownBlocklist         bool
+	dir, name, tokenFile, idTokenFile string
+	timeout                           time.Duration
+	ownBlocklist                      bool
 }
 
 // Join returns the join command.
@@ -55,6 +59,7 @@ func (o *joinOptions) addFlags(cmd *cobra.Command) {
 	f.BoolVar(&o.ownBlocklist, "own-blocklist", false, "join though the fleet lacks entries of this host's blocklist, which other hosts then ignore")
 	f.StringVar(&o.name, "name", "", "this host's name (default the token's, or else the hostname)")
 	f.StringVar(&o.tokenFile, "token-file", "", "read the token from this `PATH`, or from standard input for -")
+	f.StringVar(&o.idTokenFile, "id-token-file", "", idTokenHelp)
 	f.DurationVar(&o.timeout, "timeout", 30*time.Second, "how long to keep trying while no authority answers")
 }
 
@@ -64,6 +69,10 @@ func (o *joinOptions) run(cmd *cobra.Command, args []string) error {
 
 func (o *joinOptions) join(cmd *cobra.Command, args []string, then func(*hostDir)) error {
 	token, err := o.token(cmd, args)
+	if err != nil {
+		return err
+	}
+	idToken, err := o.idToken(cmd, token)
 	if err != nil {
 		return err
 	}
@@ -86,7 +95,7 @@ func (o *joinOptions) join(cmd *cobra.Command, args []string, then func(*hostDir
 	client := protocol.NewClient(&protocol.Dialer{Key: token.Key, Mark: dir.cfg.Listen.SoMark, Addresses: func() []config.HostPort { return token.Authorities }})
 	defer client.Close()
 	hostname, _, _ = strings.Cut(hostname, ".")
-	request := protocol.Join{Secret: token.Secret[:], Name: o.name, Hostname: hostname, Certificate: pki.EncodeCerts(dir.own.Certs...)}
+	request := protocol.Join{Secret: token.Secret[:], IDToken: idToken, Name: o.name, Hostname: hostname, Certificate: pki.EncodeCerts(dir.own.Certs...)}
 	update, err := o.persist(cmd, func(ctx context.Context) (*protocol.Update, error) {
 		return o.ask(ctx, client, token.Key, dir, request)
 	})
@@ -146,6 +155,29 @@ func (o *joinOptions) token(cmd *cobra.Command, args []string) (protocol.Token, 
 		err = fmt.Errorf("%s: %w", o.tokenFile, err)
 	}
 	return token, err
+}
+
+// idToken is empty for a token that has a secret.
+func (o *joinOptions) idToken(cmd *cobra.Command, token protocol.Token) (string, error) {
+	switch _, malformed := identity.ClaimedIssuer(o.idTokenFile); {
+	case token.IsPublic() && o.idTokenFile == "":
+		return "", errors.New("this token has no secret, and needs --id-token-file beside it")
+	case o.idTokenFile == "":
+		return "", nil
+	case !token.IsPublic():
+		return "", errors.New("this token has a secret: leave out --id-token-file, or use one from 'laneway fleet token --public'")
+	case malformed == nil: // which the error for a missing file would quote
+		return "", errors.New("--id-token-file takes a path, and not the ID token itself")
+	}
+	text, err := readText(cmd, o.idTokenFile, identity.MaxToken)
+	if err != nil {
+		return "", err
+	}
+	idToken := strings.Trim(strings.Join(strings.Fields(string(text)), ""), `"`) // as jq prints it
+	if _, err := identity.ClaimedIssuer(idToken); err != nil {
+		return "", fmt.Errorf("%s: %w", o.idTokenFile, err)
+	}
+	return idToken, nil
 }
 
 // errLocal marks a failure that another try would not remove.

@@ -17,6 +17,7 @@ type outcome struct {
 	Messages []string `json:"messages,omitempty"`
 	Warnings []string `json:"warnings,omitempty"`
 
+	Public string       `json:"public,omitempty"` // a token with no secret
 	Token  *tokenJSON   `json:"token,omitempty"`
 	Tokens *[]tokenJSON `json:"tokens,omitempty"`
 	// Hosts are those that have been revoked, or given other groups.

@@ -112,7 +112,10 @@ func (f *fleet) listEffects(c *admin.RulesChange) {
 		if e.NeedsRestart {
 			what += " after a restart"
 		}
-		f.say("%s, on %s: %s.", what, units.Count(len(e.Hosts), "host"), someOf(e.Hosts, maxNamed))
+		if len(e.Hosts) > 0 {
+			what += fmt.Sprintf(", on %s: %s", units.Count(len(e.Hosts), "host"), someOf(e.Hosts, maxNamed))
+		}
+		f.say("%s.", what)
 	}
 	f.say("The change touches %s.", units.Count(len(c.Touched), "host"))
 }

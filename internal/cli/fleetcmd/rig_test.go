@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -126,6 +127,7 @@ type rig struct {
 	ahead    *atomic.Int64 // how far the authority's clock is, as a time.Duration
 	log      *slog.Logger
 	stop     func()
+	issuers  http.RoundTripper
 }
 
 // newRig returns the directory of a network whose one host is its lighthouse, north.
@@ -253,7 +255,7 @@ func (r *rig) serveTrusting(trustDatabase bool) *rig {
 	listener, err := (&net.ListenConfig{Control: sharePort}).Listen(r.t.Context(), "tcp", r.listen)
 	check(r.t, err)
 	r.listen = listener.Addr().String()
-	o := authority.Options{Store: f.Store, Keys: keys, Addresses: make([]config.HostPort, 1), IsOwn: r.isOwn, TrustDatabase: trustDatabase, Log: r.log, Now: r.now}
+	o := authority.Options{Store: f.Store, Keys: keys, Addresses: make([]config.HostPort, 1), IsOwn: r.isOwn, TrustDatabase: trustDatabase, Log: r.log, Now: r.now, Issuers: r.issuers}
 	check(r.t, o.Addresses[0].UnmarshalText([]byte(r.listen)))
 	r.stop = background(r.t, func(ctx context.Context) {
 		if err := errors.Join(authority.Serve(ctx, listener, o), f.Store.Close()); err != nil && ctx.Err() == nil {

@@ -64,6 +64,7 @@ that listens beyond loopback needs a password in ` + passwordVariable + `. The f
 	f.StringVar(&o.dir, "dir", "", "where everything is kept (default ~/.config/laneway)")
 	f.StringVar(&o.name, "name", "", "this host's name (default the token's, or else the hostname)")
 	f.StringVar(&o.tokenFile, "token-file", "", "read the token from this `PATH`")
+	f.StringVar(&o.idTokenFile, "id-token-file", "", idTokenHelp)
 	f.DurationVar(&o.timeout, "timeout", 5*time.Minute, "how long to keep trying while no authority answers")
 	f.BoolVar(&u.Enabled, "userspace", false, "run with no TUN device")
 	f.StringVar(&u.SOCKS5, "socks5", "", "serve SOCKS5 at this `[ADDRESS:]PORT`")

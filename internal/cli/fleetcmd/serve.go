@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/netip"
 	"os/signal"
 	"slices"
@@ -116,7 +117,7 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	group.Go(func() error { summaries.Run(ctx); return nil })
 	group.Go(func() error {
 		return authority.Serve(ctx, listener, authority.Options{
-			Store: f.Store, Keys: keys, Addresses: addresses, IsOwn: isOwn, TrustDatabase: o.trustDatabase, Log: log, Now: time.Now,
+			Store: f.Store, Keys: keys, Addresses: addresses, IsOwn: isOwn, TrustDatabase: o.trustDatabase, Log: log, Now: time.Now, Issuers: http.DefaultTransport,
 			Summaries: summaries, Answered: counters.Answered,
 		})
 	})

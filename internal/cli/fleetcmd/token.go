@@ -30,6 +30,7 @@ const (
 type tokenOptions struct {
 	grant                         store.Token
 	groups, unsafeNetworks, until string
+	public                        bool
 	expires                       time.Duration
 }
 
@@ -66,6 +67,10 @@ An ephemeral host has a certificate of hours. Once it is gone and that has expir
 	f.StringVar(&o.grant.Replaces, "replace", "", "give a new key the name, address and groups of the host with this `NAME`, and revoke that as it joins")
 	for _, other := range []string{"groups", "unsafe-networks", "name", "uses", "ephemeral"} {
 		cmd.MarkFlagsMutuallyExclusive("replace", other)
+	}
+	f.BoolVar(&o.public, "public", false, "print one with no secret, for hosts that join by an ID token; the identities in the shared rules say what they get")
+	for _, other := range []string{"groups", "unsafe-networks", "name", "uses", "expires", "ephemeral", "lifetime", "until", "replace"} {
+		cmd.MarkFlagsMutuallyExclusive("public", other)
 	}
 	cmd.AddCommand(
 		&cobra.Command{Use: "list", Short: "List the tokens that can still be used", Args: cobra.NoArgs, RunE: onFleet(listTokens)},
@@ -130,6 +135,14 @@ func parseUntil(text string, now time.Time) (time.Time, error) {
 }
 
 func (o *tokenOptions) run(f *fleet, _ []string) error {
+	if o.public {
+		token, err := f.PublicToken(f.ctx)
+		if err != nil {
+			return err
+		}
+		f.outcome.Public = token.Encode()
+		return f.print(token.Encode() + "\n")
+	}
 	if err := f.importDirectory(); err != nil { // root may read a file that the authority cannot
 		f.warn("%v", err)
 	}

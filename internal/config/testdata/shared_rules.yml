@@ -1,4 +1,6 @@
 # The farm's shared rules.
+identities:
+  - {issuer: "https://id.example.org", audience: farm, claims: {sub: [a, b], cloud: {project: 7}}, groups: [spot]}
 lighthouses:
   north: ["192.0.2.1:4242"]
 relays: [north]

@@ -45,20 +45,21 @@ type Change struct {
 
 // The parts of the rules that are not settings.
 const (
-	firewallPart = "firewall rules"
-	trunksPart   = "caps in trunks"
-	networkPart  = "lighthouses, relays or other parts that all hosts share"
+	firewallPart   = "firewall rules"
+	trunksPart     = "caps in trunks"
+	identitiesPart = "identities that may join"
+	networkPart    = "lighthouses, relays or other parts that all hosts share"
 )
 
 // IsSetting reports whether What is a key.
 func (c Change) IsSetting() bool {
-	return !slices.Contains([]string{firewallPart, trunksPart, networkPart}, c.What)
+	return !slices.Contains([]string{firewallPart, trunksPart, identitiesPart, networkPart}, c.What)
 }
 
 // changesFor compares two sets of rules for a host with some groups.
 func changesFor(old, next *policy.Rules, groups []string) (changes []Change) {
 	rest := func(r policy.Rules) policy.Rules {
-		r.Text, r.Changed, r.Firewall, r.Settings, r.Trunks = "", time.Time{}, nil, nil, nil
+		r.Text, r.Changed, r.Firewall, r.Settings, r.Trunks, r.Identities = "", time.Time{}, nil, nil, nil, nil
 		return r
 	}
 	if !reflect.DeepEqual(rest(*old), rest(*next)) {
@@ -109,6 +110,9 @@ func describeChange(tx *store.Tx, old, next *policy.Rules) (*RulesChange, error)
 		if r := reports[h.ID]; r != nil && r.Online && slices.ContainsFunc(changes, Change.IsSetting) {
 			c.Trying = append(c.Trying, h.ID)
 		}
+	}
+	if !reflect.DeepEqual(old.Identities, next.Identities) {
+		byChange[Change{What: identitiesPart}] = []string{}
 	}
 	for change, names := range byChange {
 		c.Effects = append(c.Effects, Effect{change, names})

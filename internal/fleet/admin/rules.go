@@ -191,6 +191,9 @@ func resolve(tx *store.Tx, s *config.SharedRules) (*policy.Rules, error) {
 	}
 	addFirewall(rules, "", s.Firewall)
 	addSettings(rules, s)
+	if err := addIdentities(rules, trust, s.Identities); err != nil {
+		return nil, err
+	}
 	for _, group := range slices.Sorted(maps.Keys(s.Groups)) {
 		if group == "" || group == "any" {
 			return nil, fmt.Errorf("groups: %q is not a group: put the rules for every host under firewall", group)
@@ -268,6 +271,9 @@ func unknownGroups(tx *store.Tx, rules *policy.Rules) (warnings []string, err er
 		add(t.Groups)
 	}
 	var named []string
+	for _, id := range rules.Identities {
+		add(id.Groups)
+	}
 	for _, set := range rules.Firewall {
 		named = append(named, set.Group)
 		for _, r := range slices.Concat(set.Inbound, set.Outbound) {

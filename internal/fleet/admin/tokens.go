@@ -1,34 +1,48 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/config"
+	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
 )
 
+// PublicToken returns one with no secret, which only lets a host find and recognise the fleet.
+func (a Admin) PublicToken(ctx context.Context) (token protocol.Token, err error) {
+	// An authority that has only just been started has yet to say where it listens.
+	err = a.await(ctx, authorityTime, func(tx *store.Tx) error {
+		trust, trustErr := tx.Trust()
+		authorities, err := tx.Authorities()
+		if err := cmp.Or(trustErr, err); err != nil {
+			return err
+		} else if len(authorities) == 0 {
+			return ErrNoAuthority
+		}
+		token.Key, token.Authorities = trust.Key, store.Addresses(authorities)
+		return nil
+	})
+	return token, err
+}
+
 // NewToken stores a grant, whose Hash it fills in, and whose Replaces is a name or an address, and returns the only copy of its secret.
 func (a Admin) NewToken(ctx context.Context, grant *store.Token) (token protocol.Token, err error) {
+	if token, err = a.PublicToken(ctx); err != nil {
+		return token, err
+	}
 	a.successor = store.AnySuccessor  // and a token that is lost admits nobody
 	_, _ = rand.Read(token.Secret[:]) // it never fails
 	grant.Hash = protocol.TokenHash(token.Secret[:])
-	// An authority that has only just been started has yet to say where it listens.
-	if err := a.await(ctx, authorityTime, func(tx *store.Tx) error {
-		authorities, err := tx.Authorities()
-		if token.Authorities = store.Addresses(authorities); err == nil && len(authorities) == 0 {
-			err = ErrNoAuthority
-		}
-		return err
-	}); err != nil {
-		return token, err
-	}
 	head, err := a.update(ctx, func(tx *store.Tx) error {
 		trust, err := tx.Trust()
 		if err != nil {
@@ -46,7 +60,6 @@ func (a Admin) NewToken(ctx context.Context, grant *store.Token) (token protocol
 				return err
 			}
 		}
-		token.Key = trust.Key
 		return tx.PutToken(grant)
 	})
 	if err != nil {
@@ -57,6 +70,21 @@ func (a Admin) NewToken(ctx context.Context, grant *store.Token) (token protocol
 		err = errors.Join(err, failure)
 	}
 	return token, err
+}
+
+// addIdentities puts those of a file in the rules.
+func addIdentities(rules *policy.Rules, trust *store.Trust, identities []config.Identity) error {
+	ca, err := trust.In(store.CASigning).Cert()
+	for i, id := range identities {
+		if err == nil {
+			err = checkGrant(ca, &store.Token{Groups: id.Groups})
+		}
+		if err != nil {
+			return fmt.Errorf("identities[%d]: %s", i, strings.TrimPrefix(err.Error(), "--"))
+		}
+	}
+	rules.Identities = identities
+	return err
 }
 
 // checkGrant refuses now what the CA would refuse at each join.

@@ -19,11 +19,10 @@ import (
 )
 
 // repeats reports whether a host that is on record has joined by this very request.
-func (a *authority) repeats(tx *store.Tx, h *store.Host, from caller, j *protocol.Join) (bool, error) {
+func (a *authority) repeats(tx *store.Tx, h *store.Host, from caller, j *protocol.Join, hash string) (bool, error) {
 	if h.ShutOut() {
 		return false, errRevoked
 	}
-	hash := protocol.TokenHash(j.Secret)
 	token, err := tx.Token(hash)
 	if err != nil || h.Membership == nil {
 		return false, err
@@ -47,15 +46,14 @@ func isUnfinished(h *store.Host, j *protocol.Join) bool {
 	return h != nil && h.Membership != nil && j.Certificate == ""
 }
 
-func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from caller, j *protocol.Join) (*store.Host, error) {
-	hash := protocol.TokenHash(j.Secret)
+func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from caller, j *protocol.Join, t ticket) (*store.Host, error) {
 	h, hostErr := tx.Host(from.id())
-	token, err := tx.Token(hash)
+	token, err := t.token(tx)
 	if err := cmp.Or(hostErr, err); err != nil {
 		return nil, err
 	}
 	if h != nil {
-		if repeated, err := a.repeats(tx, h, from, j); err != nil || repeated {
+		if repeated, err := a.repeats(tx, h, from, j, t.hash); err != nil || repeated {
 			return h, err
 		}
 	}
@@ -75,6 +73,8 @@ func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from cal
 	case isUnfinished(h, j):
 		h.SetGrant(token.Groups, a.Now())
 		err = cmp.Or(checkKeepsAddress(h, token), a.enrol(tx, h, trust, e, from, j, token))
+	case token.FromIdentity: // which must not prolong rights that it does not grant
+		err = forbid("an ID token is for a new key: join in an empty directory")
 	default:
 		h, err = a.adopt(tx, h, trust, e, from, j, token)
 	}
@@ -83,7 +83,7 @@ func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from cal
 	}
 	h.Membership, h.Changed = token.Membership(), store.Later(a.Now(), h.Changed)
 	h.Membership.Adopted, h.Membership.Since = j.Certificate != "", time.Now().UTC()
-	defer tx.ActAs(from.addr.Addr().Unmap().String())()
+	defer tx.ActAs(t.bearer(from))()
 	token.Used++
 	if err := tx.PutToken(token); err != nil {
 		return nil, err
@@ -103,6 +103,8 @@ func checkToken(t *store.Token, now time.Time) error {
 		return forbid("the authority does not know this token: %s", another)
 	case t.Usable(now):
 		return nil
+	case t.FromIdentity:
+		return forbid("this ID token has been used: get another from its issuer")
 	case t.Withdrawn:
 		return forbid("token %s has been withdrawn", t.ID())
 	case t.Used >= t.Uses:

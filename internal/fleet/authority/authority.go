@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/archive"
+	"laneway/internal/fleet/identity"
 	"laneway/internal/fleet/keyring"
 	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/store"
@@ -36,6 +38,8 @@ type Options struct {
 	Log           *slog.Logger
 	// Now is the clock by which certificates and tokens expire.
 	Now func() time.Time
+	// Issuers reaches those of the identities in the rules.
+	Issuers http.RoundTripper
 	// Summaries keeps the hosts', unless it is nil.
 	Summaries *archive.Writer
 	// Answered, if set, is told of each request but a hello.
@@ -53,6 +57,7 @@ type authority struct {
 	grants      grants
 	reads       hostReads
 	soundTokens soundTokens
+	idTokens    *identity.Verifier
 
 	standing watched[standing]
 	// head is the database's when it was last read, and confirmed how far the ledgers had that.
@@ -80,7 +85,7 @@ func Serve(ctx context.Context, listener net.Listener, o Options) error {
 	a := &authority{
 		Options: o, row: store.Authority{ID: rand.Text(), Addresses: o.Addresses},
 		presence: presence{hosts: map[string]*visitor{}}, witnesses: newWitnesses(), stepping: newTurn(), grants: grants{cost: firstCost, more: make(chan struct{}, 1)},
-		stranded: stranded{turn: newTurn(), stopgaps: map[string]string{}}, reads: make(hostReads),
+		stranded: stranded{turn: newTurn(), stopgaps: map[string]string{}}, reads: make(hostReads), idTokens: identity.NewVerifier(o.Issuers, o.Now),
 	}
 	away, err := store.Read(ctx, o.Store, absence)
 	if err != nil {

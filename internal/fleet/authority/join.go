@@ -20,11 +20,15 @@ func (a *authority) join(ctx context.Context, from caller, j *protocol.Join) (*p
 	if err != nil {
 		return nil, err
 	}
-	admit := func(tx *store.Tx, trust *store.Trust) (*store.Host, error) { return a.admit(tx, trust, e, from, j) }
+	t, err := a.readTicket(ctx, e, from, j)
+	if err != nil {
+		return nil, err
+	}
+	admit := func(tx *store.Tx, trust *store.Trust) (*store.Host, error) { return a.admit(tx, trust, e, from, j, t) }
 	if j.DryRun {
 		return a.dryRun(ctx, e, admit)
 	}
-	g, err := a.earlierJoin(ctx, from, j)
+	g, err := a.earlierJoin(ctx, from, j, t.hash)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +67,7 @@ func (a *authority) dryRun(ctx context.Context, e *edition, admit func(*store.Tx
 }
 
 // earlierJoin answers a request that is repeated, by a read. It returns nil for any other.
-func (a *authority) earlierJoin(ctx context.Context, from caller, j *protocol.Join) (g *grant, err error) {
+func (a *authority) earlierJoin(ctx context.Context, from caller, j *protocol.Join, hash string) (g *grant, err error) {
 	if from.conn.newcomer { // so that being refused again costs nothing
 		return nil, nil
 	}
@@ -75,7 +79,7 @@ func (a *authority) earlierJoin(ctx context.Context, from caller, j *protocol.Jo
 		if err := admin.CheckCaughtUp(tx); err != nil {
 			return err
 		}
-		if repeated, err := a.repeats(tx, h, from, j); err != nil || !repeated {
+		if repeated, err := a.repeats(tx, h, from, j, hash); err != nil || !repeated {
 			return err
 		}
 		g = &grant{host: h}

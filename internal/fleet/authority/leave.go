@@ -30,7 +30,7 @@ func (a *authority) leave(ctx context.Context, from caller, _ *protocol.Leave) (
 		case !h.Ephemeral() || slices.ContainsFunc(h.Current.Addrs, rules.IsLighthouse):
 			return nil, forbid("only an ephemeral host that is no lighthouse can leave by itself: run 'laneway fleet revoke %s' at the authority", h.Current.Name)
 		}
-		defer tx.ActAs(from.addr.Addr().Unmap().String())()
+		defer tx.ActAs(from.source())()
 		h.Expel(a.Now())
 		h.Left = true
 		return h, tx.PutHost(h)

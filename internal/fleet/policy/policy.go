@@ -67,6 +67,8 @@ type Rules struct {
 	// TCP says where hosts with no UDP connect to some of those.
 	TCP      []Lighthouse `json:"tcp,omitempty"`
 	Firewall []GroupRules `json:"firewall"`
+	// Identities are for the authorities alone.
+	Identities []config.Identity `json:"identities,omitempty"`
 	// Settings has those for all hosts first.
 	Settings []GroupSettings  `json:"settings,omitempty"`
 	Trunks   []config.SiteCap `json:"trunks,omitempty"`

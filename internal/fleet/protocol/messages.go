@@ -42,7 +42,9 @@ type Hello struct {
 // Join asks for a place in the fleet. Repeating it with the same key changes nothing more.
 type Join struct {
 	Secret []byte `json:"secret"` // the token's
-	Name   string `json:"name,omitempty"`
+	// IDToken is one of OpenID Connect, and takes the place of Secret.
+	IDToken string `json:"id_token,omitempty"`
+	Name    string `json:"name,omitempty"`
 	// Hostname stands in for Name, and the authority may alter it to make it unique.
 	Hostname string `json:"hostname,omitempty"`
 	// Certificate is the PEM of a host that is in the network already, and keeps what that says.

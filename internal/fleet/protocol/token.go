@@ -33,6 +33,9 @@ type Token struct {
 	Authorities []config.HostPort
 }
 
+// IsPublic reports whether it has no secret, and so is for a host that has an ID token.
+func (t Token) IsPublic() bool { return t.Secret == [secretLen]byte{} }
+
 // TokenHash is all that an authority stores of a token's secret.
 func TokenHash(secret []byte) string {
 	sum := sha256.Sum256(secret)

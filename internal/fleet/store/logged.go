@@ -60,7 +60,7 @@ func (e Entry) withSubnets(c Issued) Entry {
 }
 
 func (tx *Tx) logToken(t *Token) error {
-	if tx.actor == "" {
+	if tx.actor == "" || t.FromIdentity { // whose join tells of it
 		return nil
 	}
 	r, err := tx.row(tokens, t.Hash)

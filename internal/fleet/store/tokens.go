@@ -8,6 +8,9 @@ import (
 // tokenMemory is how long an expired token is kept, so that its refusal can say why.
 const tokenMemory = 30 * 24 * time.Hour
 
+// identityMemory is shorter, as there is such a token for each join. It allows for the clocks of several authorities.
+const identityMemory = 24 * time.Hour
+
 // Token is what a join token grants, and how much of it is left.
 type Token struct {
 	Hash string `json:"hash"`
@@ -21,6 +24,8 @@ type Token struct {
 	Uses           int            `json:"uses"`
 	Used           int            `json:"used"`
 	Withdrawn      bool           `json:"withdrawn,omitempty"`
+	// FromIdentity says that it stands for an ID token, and is on record so that that works only once.
+	FromIdentity bool `json:"from_identity,omitempty"`
 	// Until is as in Membership.
 	Until time.Time `json:"until,omitzero"`
 	// Replaces is the ID of a host whose machine's name, address and rights go to the one that joins, in place of the above.
@@ -53,7 +58,11 @@ func (tx *Tx) PutToken(t *Token) error {
 	if err := tx.logToken(t); err != nil {
 		return err
 	}
-	_, err := put(tx, tokens, t.Hash, t.Expires.Add(tokenMemory).Unix(), t)
+	memory := tokenMemory
+	if t.FromIdentity {
+		memory = identityMemory
+	}
+	_, err := put(tx, tokens, t.Hash, t.Expires.Add(memory).Unix(), t)
 	return err
 }
 
