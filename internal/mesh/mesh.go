@@ -165,6 +165,7 @@ func (m *Mesh) Deadline() mono.Time {
 
 // Tick does what is due. If that is much, it leaves some, and Deadline stays in the past.
 func (m *Mesh) Tick(now mono.Time) {
+	m.plane.SetWall(m.self.Wall(), now)
 	if m.lanes.Deadline() <= now {
 		m.lanes.Tick(now)
 	}

@@ -2,6 +2,7 @@ package plane
 
 import (
 	"sync"
+	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/trunk"
@@ -37,6 +38,9 @@ func (t Lanes) Shares(now mono.Time) (out, in float64) {
 
 // Trunks describes those that have a crowd. It may be called from any goroutine.
 func (p *Plane) Trunks(now mono.Time) []trunk.Status { return p.streams.trunks.Crowded(now) }
+
+// SetWall is as in trunk.Table.
+func (p *Plane) SetWall(wall time.Time, now mono.Time) { p.streams.trunks.SetWall(wall, now) }
 
 func (lw *legWindow) trunks() *hostTrunks { return &lw.sender.lane.tunnel.plane.streams.trunks }
 

@@ -12,14 +12,9 @@ import (
 // A budget holds the mean queue of a trunk's paths at a target. Times here are in seconds, and gains are for each lag.
 
 const (
-	datagram                    = window.Datagram
-	shortestTrain, longestTrain = 3 * datagram, 44 * datagram
+	datagram = window.Datagram
 	// leastShare is the rate that no host is left with less of.
 	leastShare = 8 * datagram
-	// A train is trainTime of the whole trunk's rate, which is eight times as long on one of eight paths.
-	trainTime = 160e-6
-	// It may be shorter by e to the power of mostShrink. Each costs the hosts CPU, so up to a wholeTrain it may be longer, by those of the stretches.
-	mostShrink, firstStretch, mostStretch, wholeTrain = 2.5, 1.5, 2, 16 * datagram
 
 	// usualTarget is the queue for hosts of usualRate. Trains meet by chance, and with less a path would often idle.
 	// It is fairness longer for each factor of e by which they are slower, so that budgets which share a trunk even out.
@@ -49,8 +44,8 @@ const (
 	unmeasured state = iota
 	// starting doubles in each lag, until there is a queue.
 	starting
-	// pushing goes by loss.
-	pushing
+	// competing is in a bout.
+	competing
 	// landing drains the queues, so that every leg can time an empty path.
 	landing
 	// steady goes by delay, above the floor.
@@ -73,15 +68,18 @@ type budget struct {
 	entered mono.Time
 	// rate is base, corrected for the queue of the moment. share is one host's part of it.
 	base, rate, share float64
-	// train is the length of one, which a short queue has made e to the power of shrink times shorter.
+	// train is the length of one, which is length in whole datagrams.
 	train  int
-	shrink float64
+	length float64
 
 	// yield is as in calibrate.
 	yield float64
 	// hosts and connections are smoothed from the load.
 	hosts, connections float64
 	contest
+	clock *wallClock
+	// draining is the queue that a landing began with.
+	draining float64
 	// It was last used at used, last made a leg wait at limited, and has met no queue since calm.
 	used, limited, calm mono.Time
 }
@@ -89,14 +87,12 @@ type budget struct {
 // step is called with each train and each sample, and changes the rate when that is due.
 func (b *budget) step(l load, roundTrip time.Duration, by pacing, now mono.Time) {
 	if b.used == 0 || now.Sub(b.used) > linger+4*roundTrip {
-		*b = budget{gauge: gauge{trip: roundTrip.Seconds() + usualTarget, stepped: now}, calm: now, yield: 1}
-		if by == ownTurns { // senders that are out of step would overflow the queues with long ones
-			b.shrink = -firstStretch
-		}
+		*b = budget{gauge: gauge{trip: roundTrip.Seconds() + usualTarget, stepped: now}, calm: now, yield: 1, clock: b.clock}
 	}
 	b.used = now
 	if b.state == unmeasured {
 		b.base = max(float64(l.hosts)*firstRate(roundTrip), l.rate)
+		b.length = firstLength(b.base, by)
 		b.setRate(b.base, l)
 		if b.due(now) {
 			b.enter(starting, now)
@@ -114,14 +110,14 @@ func (b *budget) step(l load, roundTrip time.Duration, by pacing, now mono.Time)
 	took := b.endStep(delay, b.train, now)
 	b.hosts = max(float64(l.busy), b.hosts+(float64(l.busy)-b.hosts)*b.part)
 	b.connections += (float64(l.connections) - b.connections) * b.part
-	if by == sendersPace {
+	if by == sendersPace && float64(l.connections) < 1.05*b.connections { // newcomers have had no grant
 		b.calibrate()
 	}
 
 	target := min(max(usualTarget+fairness*math.Log(usualRate*float64(l.hosts)/b.base), leastTarget), mostTarget)
 	correction := b.steer(target, took, now)
 	b.base = max(b.base, leastShare*float64(l.busy))
-	b.fitTrains(target, now)
+	b.fitTrains(target, by, now)
 	b.setRate(b.base*correction, l)
 }
 
@@ -131,7 +127,7 @@ func (b *budget) calibrate() {
 		return
 	}
 	sent := b.carried.quick / max(1-b.loss, 0.5)
-	b.yield = min(max(b.yield*math.Pow(min(max(sent/b.rate, 0.6), 1.5), b.part*0.15), 0.25), 4)
+	b.yield = min(max(b.yield*math.Pow(min(max(sent/b.rate, 0.6), 1.5), b.part*0.25), 0.25), 4)
 }
 
 // firstRate is a host's before anything is known.
@@ -152,31 +148,40 @@ func (b *budget) steer(target, took float64, now mono.Time) float64 {
 	switch b.state {
 	case unmeasured, starting:
 		b.start(target, now)
-	case pushing:
-		b.push(target, now)
+	case competing:
+		return b.compete(target, now)
 	case landing:
-		b.land(now)
-		return landingShare
+		return b.land(now)
 	case steady:
 		b.followDelay(target, now)
 		correction := 1 + rateGain*(target+rise/3-b.latest)/b.lag // latest is about that much above standing
-		return b.keepFloor(min(max(correction, leastCorrection), mostCorrection), took, now)
+		correction = b.keepFloor(min(max(correction, leastCorrection), mostCorrection), took, now)
+		if b.pinned > patience || b.untried(target, now) {
+			b.beginBout(target, now)
+		} else if now.Sub(b.entered).Seconds() > drainGap && b.idle < seldomIdle {
+			b.beginLanding(max(b.queue, leastDrain), now)
+		}
+		return correction
 	}
 	return 1
 }
 
 func (b *budget) start(target float64, now mono.Time) {
 	if queued := b.standing > target/2 && b.queue > target; queued || b.congestion() > overflowing {
-		b.beginPush(now) // as the queue may be others'
+		b.enter(steady, now)
 		b.base = max(b.base/3, b.carried.quick)
+		b.held = keptShare * b.carried.quick
 	} else if b.isLimit(now) {
 		b.base = max(b.base, min(b.base*math.Pow(2, b.part), 2.5*b.carried.quick))
 	}
 }
 
+// price returns a queue, with what loss adds to it.
+func (b *budget) price(queue float64) float64 { return queue + lossPrice*b.congestion() }
+
 // followDelay never cuts base far below what arrives, as the queue then drains already.
 func (b *budget) followDelay(target float64, now mono.Time) {
-	price := b.standing + lossPrice*b.congestion()
+	price := b.price(b.standing)
 	gain := baseGain * (target - price) / b.lag
 	if price > target {
 		gain -= excessGain * square(price/target-1)
@@ -190,37 +195,19 @@ func (b *budget) followDelay(target float64, now mono.Time) {
 	}
 }
 
-// fitTrains shortens them while they overflow a queue that is never long, or one that others keep full, or leave paths idle between long waits.
-func (b *budget) fitTrains(target float64, now mono.Time) {
-	lossy, unused := b.congestion() > traceLoss, b.carried.slow < 0.8*b.rate/b.yield
-	switch {
-	case b.state != steady:
-	case lossy && b.longest < target/2:
-		b.shrink = min(b.shrink+0.15*b.part, mostShrink)
-	case b.shrink > 0 && !unused:
-		b.shrink -= 0.02 * b.part
-	case b.uneven || lossy && b.contested(now):
-		b.shrink = min(b.shrink+0.15*b.part, 0)
-	case !lossy && (unused || b.idle < unevenIdle/2):
-		b.shrink = max(b.shrink-0.1*b.part, -mostStretch)
-	}
-}
-
 func (b *budget) setRate(rate float64, l load) {
 	b.rate, b.share = rate, rate/max(b.hosts, float64(l.busy))/b.yield
 	if b.state == unmeasured {
 		b.share = rate / float64(l.hosts)
 	}
-	length := min(b.base*trainTime, longestTrain)
-	length = min(length*math.Exp(-b.shrink), max(length, wholeTrain))
-	b.train = min(max(int(math.Round(length/datagram))*datagram, shortestTrain), longestTrain)
+	b.train = int(math.Round(b.length/datagram)) * datagram
 }
 
 // trainGap returns the time between one host's trains.
 func (b *budget) trainGap() float64 { return float64(b.train) / max(b.share, 1) }
 
 func (b *budget) grant() wire.Grant {
-	return wire.Grant{Rate: b.share, Train: b.train, Queue: seconds(b.queue), Overflow: b.overflow, Idle: b.idle}
+	return wire.Grant{Rate: b.share, Train: b.train, Queue: seconds(b.queue), Overflow: b.overflow, Idle: b.idle, Contested: b.state == competing}
 }
 
 func square(x float64) float64 { return x * x }

@@ -19,6 +19,8 @@ const (
 	// A weight settles about a factor of e away from 1 for each weightPull seconds by which its samples differ from the mean.
 	// Without that, a small error in a leg's least delay would win or lose it any share. Its logarithm stays within the others.
 	weightPull, leastWeight, mostWeight = 0.004, -7, 3
+	// idlePrice is the queue that any wait stands for, in a bout.
+	idlePrice = 0.02
 	// leastLag is added to each leg's, as the trunk's mean is late too.
 	leastLag = 0.015
 	// mostLoss bounds the delay that one sample's loss stands for, in seconds.
@@ -47,6 +49,8 @@ type Claim[T any] struct {
 	place float64
 
 	logWeight float64
+	// late is by how much its last sample waited longer than the mean. One that follows it may be later by mostExcess.
+	late float64
 	// heard is when its last sample came, and tally what has been reported since. share is what it then went by.
 	heard mono.Time
 	tally tally
@@ -118,7 +122,7 @@ func (t *Table[T]) Heard(c *Claim[T], f Feedback, now mono.Time) (shift time.Dur
 	defer t.mu.Unlock()
 	b := &tr.out.budget
 	if b.tally.add(news); f.Sent != 0 {
-		b.sample(c.queue(f.Sample)+p.delays.hidden(), f.RTT)
+		b.sample(c.queue(f.Sample)+p.delays.hidden(), f.RTT, min(f.RTT, f.Held+f.Unread))
 		c.moveTo(c.place + b.share*c.balance(b.grant(), f.Sample, now))
 	}
 	tr.stepOut(now)
@@ -129,7 +133,14 @@ func (t *Table[T]) Heard(c *Claim[T], f Feedback, now mono.Time) (shift time.Dur
 func (c *Claim[T]) balance(share wire.Grant, s window.Sample, now mono.Time) float64 {
 	// The mean may count a queue that no sample shows. A short one proves nothing of that, since the peer's route may have changed.
 	hidden := min(c.Peer.delays.hidden(), 2*max(0, share.Queue-seconds(usualTarget)))
-	late := min((c.queue(s) + hidden - share.Queue).Seconds(), mostExcess)
+	queue := (c.queue(s) + hidden).Seconds()
+	late := min(queue-share.Queue.Seconds(), max(0, c.late)+mostExcess)
+	c.late = late
+	if share.Contested { // to go by delay would leave the rivals their paths
+		if late = idlePrice * share.Idle; queue < emptyQueue.Seconds() {
+			late -= idlePrice
+		}
+	}
 	sent := float64(c.tally.acked + c.tally.lost)
 	overflow := (float64(c.tally.truncated) - share.Overflow*sent) / max(float64(share.Train), sent)
 	price := late + min(max(lossPrice*overflow, -mostExcess/2), mostLoss) + weightPull*math.Asinh(c.logWeight)

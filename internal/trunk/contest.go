@@ -2,130 +2,145 @@ package trunk
 
 import (
 	"math"
+	"time"
 
 	"laneway/internal/mono"
 )
 
-// Beside TCP, which fills any queue, a budget that went by delay alone would yield everything. So it has a floor, just under
-// the rate that it has been able to hold. Alone on its trunk, the queue drains above that floor, so a pause that passes for a
-// queue costs little. While the floor is what holds the rate up, the budget pushes now and then: it goes by loss, as the
-// connections inside would, to find what its share is now. Nothing has to decide whose the queue is.
+// Beside TCP, which fills any queue, a budget that went by delay alone would yield everything. No sample says whose a queue is,
+// but only others' traffic can be taken from. So a budget competes in bouts, and bids a longer queue and more loss only as that
+// gains it more. Alone it gains little, and a bout costs little. Once one is won, the next go by loss, as the connections inside would.
+// The first bout follows the start. Any other begins when delay has pushed the rate down to a floor, just under what it has held.
 
 const (
-	// floorShare of what has been held is the floor. That fades by floorFade in a second, and by lossFade times the loss.
-	// So the floors of budgets that share a trunk add up to less than its rate before any of them pushes again.
-	floorShare, floorFade, lossFade = 0.92, 0.03, 4
-	// The floor must hold for pushAfter, or for pushLags if that is longer.
-	pushAfter, pushLags = 1.3, 10
-	// A push has ended too soon if delay alone then finds outgrown times as much, and so another follows.
-	outgrown = 1.2
-	// pushGain is a push's growth with no loss, and emptyGain with no queue either.
-	pushGain, emptyGain = 0.15, 0.3
-	// A push takes settleLags to show. It goes on while what arrives grows by pushProgress, in
-	// firstPatience lags of loss. One that the floor has called for must outlast TCP's answer, and has rivalPatience.
-	settleLags, pushProgress, firstPatience, rivalPatience = 1.5, 1.025, 2, 5
-	// landingShare of the rate is sent for landingTime after a push. That follows every drainGap too, if fewer than seldomIdle of trains meet no queue.
-	landingShare, landingTime, drainGap, seldomIdle = 0.8, 0.13, 6, 0.05
-	// A TCP whose window is w segments loses about mathis over w squared (Mathis et al., 1997, less the part of timeouts).
-	mathis, leastFairLoss, mostFairLoss = 0.6, 0.005, 0.15
+	// floorShare of what has been held is the floor. It must hold the rate up for patience seconds.
+	floorShare, patience = 0.93, 0.35
+	// After a bout, keptShare of its rate counts as held, as short queues may not carry it all. After one that was won, wonShare does.
+	keptShare, wonShare = 0.88, 0.96
+	// A bout has ended too soon if delay alone then finds outgrown times as much.
+	outgrown = 1.25
+
+	// A bout first bids stake times the price at which it began. Full queues alone may gain freeGain, or firstFreeGain while weights have yet to settle.
+	stake, freeGain, firstFreeGain = 2.3, 1.06, 1.25
+	// Any further gain, to the power of worth, multiplies the sum of the bid and bidScale. A further gain of victory wins the bout.
+	worth, bidScale, victory = 4, 0.02, 1.1
+	// A bout lasts until it has paid nearBid of its bid for triedLags.
+	nearBid, triedLags = 0.7, 4
+	// At overpaid times its bid, the rate is cut back in one step.
+	overpaid = 1.3
+	// It grows to no more than boutHeadroom times what arrives or is lost.
+	boutHeadroom = 1.3
+	// The rate grows as Reno's windows would, times renoGain, or else by leastGrowth in a second. roomGrowth is added while it pays nothing.
+	renoGain, leastGrowth, roomGrowth, mostBoutGrowth = 0.4, 1.6, 0.2, 0.5
+
+	// A TCP whose window is w segments loses about mathis over w squared (Mathis et al., 1997). Trains lose leastFairLoss more than it does.
+	mathis, leastFairLoss, mostFairLoss = 1.2, 0.02, 0.3
 )
 
-// contest is a budget's floor and pushes.
+// contest is a budget's floor and bouts.
 type contest struct {
 	// held is the rate that the floor is of. offered is the smoothed rate, less what is lost or not used of it.
 	held, offered float64
-	// found is what was held after the last push.
+	// found is what arrived at the end of the last bout, or 0 before the first.
 	found float64
-	// floored is for how long the floor has lately held the rate up, and pushed when that last called for a push.
-	floored float64
-	pushed  mono.Time
-	// mark is what arrived when the push last made progress, and strain the lags of loss since.
-	mark, strain float64
+	// pinned is for how long the floor has lately held the rate up.
+	pinned float64
+
+	// The bout that is under way, or else the last, ends at truce. The next such time is a multiple of period, which only a win makes longer than firstPeriod.
+	truce  mono.Time
+	period time.Duration
+	// had arrived at the price of paid when it began, and it may gain free for nothing. tried is the lags for which it has paid nearBid.
+	had, paid, free, tried float64
 }
+
+// segments returns the window that each connection inside would need for its share.
+func (b *budget) segments() float64 { return b.base / b.connections * b.trip / datagram }
 
 // fairLoss returns the loss at which the connections inside would have this rate with no tunnel.
 func (b *budget) fairLoss() float64 {
-	segments := b.base / b.connections * b.trip / datagram
-	return min(max(mathis/square(segments), leastFairLoss), mostFairLoss)
+	return min(mathis/square(b.segments())+leastFairLoss, mostFairLoss)
+}
+
+// unfairness returns the loss to full queues over fairLoss. Short trains show only a third of that loss by their ends.
+func (b *budget) unfairness() float64 { return min(b.loss, 3*b.congestion()) / b.fairLoss() }
+
+// contested reports whether others' traffic has lately been found on the trunk.
+func (b *budget) contested(now mono.Time) bool {
+	return b.period > firstPeriod && now.Sub(b.truce) < peace
 }
 
 // keepFloor returns a correction that leaves the rate no lower than the floor.
 func (b *budget) keepFloor(correction, took float64, now mono.Time) float64 {
-	loss := b.congestion()
 	b.offered += (min(b.rate, 1.3*b.carried.quick)*(1-b.loss) - b.offered) * b.part / 4
-	b.held = max(b.held*math.Exp(-took*(floorFade+lossFade*loss)), min(b.carried.slow, b.offered))
-	if loss > b.fairLoss() {
+	b.held = max(b.held, min(b.carried.slow, b.offered))
+	if b.unfairness() > 1 {
 		b.held *= 1 - b.part/10
 	}
-	if b.held > outgrown*b.found && b.isLimit(now) {
-		b.beginPush(now)
-		return 1
-	}
-	if now.Sub(b.entered).Seconds() > drainGap && b.idle < seldomIdle {
-		b.enter(landing, now)
-	}
 	floor := floorShare * b.held
-	if b.base = max(b.base, floor); b.base*correction > floor || !b.isLimit(now) {
-		b.floored = max(0, b.floored-took/4)
-		return correction
+	if b.base <= floor && b.isLimit(now) {
+		b.pinned += took
+	} else {
+		b.pinned = max(0, b.pinned-took)
 	}
-	if b.floored += took; b.floored > b.pushGap() {
-		b.beginPush(now)
-		b.pushed = now
-	}
-	return floor / b.base
+	b.base = max(b.base, floor)
+	return max(correction, floor/b.base)
 }
 
-func (b *budget) pushGap() float64 { return max(pushAfter, pushLags*b.lag) }
-
-// contested reports whether the floor has lately held the rate up for long.
-func (b *budget) contested(now mono.Time) bool {
-	return b.pushed != 0 && now.Sub(b.pushed).Seconds() < 3*b.pushGap()
+// untried reports whether the budget holds much more than any bout has found, and delay now limits it. A long queue may still be the first flights'.
+func (b *budget) untried(target float64, now mono.Time) bool {
+	limited := b.isLimit(now) && b.queue > nearBid*target && b.queue < 4*target
+	return limited && b.held > outgrown*b.found && now.Sub(b.entered).Seconds() > patience
 }
 
-func (b *budget) beginPush(now mono.Time) {
-	b.enter(pushing, now)
-	b.floored, b.carried.mid = 0, b.carried.quick
+func (b *budget) beginBout(target float64, now mono.Time) {
+	if !b.contested(now) {
+		b.period = firstPeriod
+	}
+	if b.free = freeGain; b.held > outgrown*b.found {
+		b.free = firstFreeGain
+	}
+	b.enter(competing, now)
+	b.had, b.paid = max(b.carried.mid, b.carried.quick), max(target, b.price(b.queue))
+	b.pinned, b.tried, b.truce = 0, 0, b.clock.next(b.period, now.Add(b.period/2))
 }
 
-func (b *budget) push(target float64, now mono.Time) {
-	c, loss, fair := &b.carried, b.congestion(), b.fairLoss()
-	gain := pushGain * max(1-loss/fair, -1)
-	if b.standing < target/2 && loss < overflowing {
-		gain = emptyGain
+// compete changes base during a bout, and returns the correction for the moment.
+func (b *budget) compete(target float64, now mono.Time) float64 {
+	c, usual := &b.carried, b.price(b.queue)
+	if b.paid = min(b.paid, max(target, usual)); usual < target/2 {
+		b.had = max(b.had, c.quick)
 	}
-	gain = min(gain, 3*target/b.lag) // which a queue has room for
-	b.base = min(max(b.base*math.Exp(b.part*gain), c.mid), max(b.base, 1.8*c.quick))
-	if loss > fair {
-		b.base = min(b.base, max(c.quick, c.mid)*(1+3*fair))
+	gain, bid := c.mid/b.had/b.free, math.Inf(1)
+	if b.period == firstPeriod {
+		bid = (stake*b.paid+bidScale)*math.Pow(max(1, gain), worth) - bidScale
+	}
+	// While many trains meet no queue, the price is that of a few paths, which others may fill whatever this budget does.
+	pressure := max(b.price(b.standing)/bid*min(max(1.3-2*b.idle, 0.2), 1), b.unfairness())
+	growth := min(max(renoGain/b.segments(), leastGrowth*b.lag), mostBoutGrowth, baseGain*bid/b.lag) + roomGrowth*max(0, 1-pressure)*min(max(5*gain-4, 0.5), 1)
+	b.base = max(min(b.base*math.Exp(b.part*growth*max(1-pressure, -1)), max(b.base, boutHeadroom*c.quick/(1-min(b.loss, mostFairLoss)))), 0.9*c.mid)
+	if pressure > overpaid { // what arrives shows at once by how much the rate is too high
+		b.base = min(b.base, max(c.quick, c.mid)/(1-min(b.loss/pressure, mostFairLoss)))
 	}
 
-	if c.mid > pushProgress*b.mark || b.lags(b.entered, now) < settleLags {
-		b.mark, b.strain = c.mid, 0
+	if b.unfairness() < 1 && b.base < floorShare*b.had { // another has bid more
+		b.base, b.paid = floorShare*b.had, max(b.paid, usual)
 	}
-	if loss > fair/2 && b.standing > target {
-		b.strain += b.part
-	} else { // the loss may be old, or of a few paths
-		b.strain += b.part / 4
+	if pressure > nearBid || !b.isLimit(now) {
+		b.tried += b.part
 	}
-	patience := float64(firstPatience)
-	if b.contested(now) {
-		patience = rivalPatience
+	if now >= b.truce && b.tried < triedLags {
+		b.truce = b.clock.next(firstPeriod, now)
+	} else if now >= b.truce {
+		b.endBout(gain > victory || b.period > firstPeriod, now)
 	}
-	if b.strain > patience || !b.isLimit(now) {
-		b.enter(landing, now)
-		b.base = min(b.base, c.mid)
-		b.held, b.offered = b.base, 0
-	}
+	return min(max(1+rateGain*(bid-b.latest)/b.lag, leastCorrection), 1.05)
 }
 
-// land goes by what still arrives from the push, which is the most that the trunk gives.
-func (b *budget) land(now mono.Time) {
-	b.base = max(b.base, 0.97*b.carried.mid)
-	b.held = max(b.held, 0.97*b.base)
-	b.found = b.held
-	if now.Sub(b.entered).Seconds() > max(landingTime, b.lag) {
-		b.enter(steady, now)
-		b.overflow, b.loss = min(b.overflow, overflowing/2), min(b.loss, 2*overflowing) // the push's own have been answered
+func (b *budget) endBout(won bool, now mono.Time) {
+	b.found = max(b.carried.mid, b.carried.slow)
+	b.base, b.held, b.offered = wonShare*b.found, keptShare*b.found, 0
+	if won {
+		b.held, b.period = wonShare*b.found, min(2*b.period, longestPeriod)
 	}
+	b.beginLanding(b.queue, now)
 }

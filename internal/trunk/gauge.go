@@ -14,6 +14,8 @@ const (
 	rise = 0.003
 	// emptyQueue is too short to tell from none, and unevenIdle a large share of trains to meet one.
 	emptyQueue, unevenIdle = time.Millisecond, 0.2
+	// Up to mostUnread counts toward the round trip. Some hosts answer in time while others wait for a core, and theirs is the news that steers.
+	mostUnread = 10 * time.Millisecond
 	// leastStep is the shortest time whose samples are judged together, in seconds.
 	leastStep = 0.003
 	// Up to pathsOwnLoss may be lost in any pattern, and be no sign of congestion.
@@ -37,6 +39,8 @@ type gauge struct {
 
 	// trip is the smoothed round trip, and gap the length of a step.
 	trip, gap float64
+	// late is the smoothed time for which hosts leave a train and its acknowledgement unread.
+	late float64
 	// lag is how long a change of rate takes to show, and part how much of that the last step was.
 	lag, part float64
 	// mean is the last step's queue, latest the same without a sudden rise, and standing what the step before had too.
@@ -58,7 +62,9 @@ type rates struct {
 	bytes, time float64
 }
 
-func (g *gauge) sample(queue, roundTrip time.Duration) {
+func (g *gauge) sample(queue, roundTrip, unread time.Duration) {
+	g.late += (min(unread.Seconds(), 10*lateHosts) - g.late) / 64
+	roundTrip -= max(0, unread-mostUnread)
 	g.sum, g.samples = g.sum+min(queue.Seconds(), g.queue+mostExcess), g.samples+1
 	if queue < emptyQueue {
 		g.empties++

@@ -54,7 +54,7 @@ func (t *Table[T]) Arrived(p *Peer[T], a Arrival, now mono.Time) wire.Grant {
 	}
 	if b.tally.add(tally{a.Bytes, a.Lost, a.Truncated}); a.Timed {
 		queue := max(0, a.Late)
-		b.sample(queue, tr.roundTrip+queue)
+		b.sample(queue, tr.roundTrip+queue, 0)
 	}
 	b.step(in.count(now), tr.roundTrip, sendersPace, now)
 	grant := b.grant()

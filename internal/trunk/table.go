@@ -29,6 +29,7 @@ type Table[T any] struct {
 	// waiting has those with a claim in their turns, and due is when the first may send, or 0.
 	waiting []*trunk[T]
 	due     mono.Instant
+	clock   wallClock
 }
 
 // trunk is the paths to one group of peers.
@@ -110,6 +111,7 @@ func (t *Table[T]) join(p *Peer[T], tr *trunk[T]) {
 	}
 	if tr.peers++; tr.peers == 1 {
 		t.groups[tr.prefix] = append(t.groups[tr.prefix], tr)
+		tr.out.budget.clock, tr.in.budget.clock = &t.clock, &t.clock
 	}
 	tr.large.Store(tr.peers >= crowdFrom)
 	p.trunk.Store(tr)

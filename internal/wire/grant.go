@@ -14,6 +14,8 @@ type Grant struct {
 	// Queue is the mean wait of the crowd's trains. Overflow is the share of their bytes that is cut off them, and Idle that of trains which do not wait.
 	Queue          time.Duration
 	Overflow, Idle float64
+	// Contested says that the crowd is competing with others' traffic, so that a long queue is no reason to leave a path.
+	Contested bool
 }
 
 const (
@@ -28,8 +30,16 @@ func (g Grant) append(b []byte) []byte {
 	}
 	be := binary.BigEndian
 	b = be.AppendUint32(b, uint32(min(math.Ceil(g.Rate/rateUnit), math.MaxUint32)))
-	b = be.AppendUint16(be.AppendUint16(b, uint16(g.Train)), uint16(min(g.Queue/queueUnit, math.MaxUint16)))
+	b = be.AppendUint16(be.AppendUint16(b, g.packedTrain()), uint16(min(g.Queue/queueUnit, math.MaxUint16)))
 	return appendShare(appendShare(b, g.Overflow), g.Idle)
+}
+
+// packedTrain has Contested in its lowest bit.
+func (g Grant) packedTrain() uint16 {
+	if g.Contested {
+		return uint16(g.Train) | 1
+	}
+	return uint16(g.Train) &^ 1
 }
 
 func appendShare(b []byte, share float64) []byte {
@@ -42,7 +52,8 @@ func (c *cursor) grant() Grant {
 	if len(c.rest) < grantLen {
 		return Grant{}
 	}
-	g := Grant{float64(c.u32()) * rateUnit, int(c.u16()), time.Duration(c.u16()) * queueUnit, c.share(), c.share()}
+	g := Grant{float64(c.u32()) * rateUnit, int(c.u16()), time.Duration(c.u16()) * queueUnit, c.share(), c.share(), false}
+	g.Train, g.Contested = g.Train&^1, g.Train&1 != 0
 	if g.Rate == 0 {
 		return Grant{}
 	}

@@ -1,0 +1,54 @@
+package trunk
+
+import (
+	"math"
+
+	"laneway/internal/mono"
+)
+
+// Each train costs both hosts a wake-up and system calls, and long ones overflow queues and leave paths idle between them.
+
+const (
+	shortestTrain, wholeTrain, longestTrain = 3 * datagram, 16 * datagram, 44 * datagram
+	// A usual train is trainTime seconds of the whole trunk's rate, which is eight times as long on one of eight paths.
+	trainTime, firstStretch = 160e-6, 4.5
+	// A full queue cuts the ends off long trains, and drops little of TCP's. So in a bout they have no more than boutTrain.
+	boutTrain = 8 * datagram
+	// Hosts that leave trains unread for lateHosts seconds are short of cores, and shorter trains would make that worse.
+	lateHosts = 0.005
+)
+
+// firstLength returns that of trains under a first rate, which is a low guess. Senders that are out of step would overflow the queues with long ones.
+func firstLength(rate float64, by pacing) float64 {
+	usual := min(max(rate*trainTime, shortestTrain), longestTrain)
+	if by == sendersPace {
+		return usual
+	}
+	return max(usual, min(rate*trainTime*firstStretch, wholeTrain))
+}
+
+// fitTrains shortens them while they overflow a queue that is never long, or one that others keep full, or leave paths idle between long waits.
+func (b *budget) fitTrains(target float64, by pacing, now mono.Time) {
+	lossy, unused := b.congestion() > traceLoss, b.carried.slow < 0.8*b.rate/b.yield
+	usual := max(b.base, b.found) * trainTime
+	shortenTo := func(least float64) { b.length = max(b.length*math.Exp(-0.15*b.part), min(b.length, least)) }
+	switch {
+	case b.state == starting:
+		b.length = max(b.length, firstLength(b.base, by))
+	case b.state == landing:
+	case lossy && b.longest < target/2:
+		shortenTo(shortestTrain)
+	case b.late > lateHosts:
+		b.length *= math.Exp(0.1 * b.part)
+	case b.state == competing && lossy && b.standing > target:
+		shortenTo(min(usual, boutTrain))
+	case b.state == competing || b.found == 0: // the trunk's rate is not known
+	case b.length < usual && !unused:
+		b.length *= math.Exp(0.02 * b.part)
+	case b.uneven || lossy && b.contested(now):
+		shortenTo(usual)
+	case !lossy && (unused || b.idle < unevenIdle/2):
+		b.length *= math.Exp(0.1 * b.part)
+	}
+	b.length = min(max(b.length, shortestTrain), max(usual, wholeTrain), longestTrain)
+}
