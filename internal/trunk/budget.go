@@ -30,6 +30,8 @@ const (
 	roomGain, excessGain = 0.08, 0.06
 	// With no queue, growth gathers pace by hurry, up to mostGrowth.
 	hurry, mostGrowth, mostCut = 0.03, 0.4, 0.3
+	// A start that ends within hastyLags has met the crowd's own first flights. It is repeated if emptyIdle of trains then meet no queue.
+	hastyLags, emptyIdle = 2, 0.75
 	// A budget that is not used grows to no more than headroom times what arrives.
 	headroom = 1.6
 	// A loss of overflowing shows that some queue is full, and one of traceLoss that it may be.
@@ -50,6 +52,15 @@ const (
 	landing
 	// steady goes by delay, above the floor.
 	steady
+)
+
+// outcome is how a start has ended.
+type outcome uint8
+
+const (
+	undecided outcome = iota
+	hasty
+	sound
 )
 
 // pacing says who times the trains.
@@ -78,6 +89,8 @@ type budget struct {
 	hosts, connections float64
 	contest
 	clock *wallClock
+	// firstStart says how the start has gone.
+	firstStart outcome
 	// draining is the queue that a landing began with.
 	draining float64
 	// It was last used at used, last made a leg wait at limited, and has met no queue since calm.
@@ -156,18 +169,32 @@ func (b *budget) steer(target, took float64, now mono.Time) float64 {
 		b.followDelay(target, now)
 		correction := 1 + rateGain*(target+rise/3-b.latest)/b.lag // latest is about that much above standing
 		correction = b.keepFloor(min(max(correction, leastCorrection), mostCorrection), took, now)
-		if b.pinned > patience || b.untried(target, now) {
-			b.beginBout(target, now)
-		} else if now.Sub(b.entered).Seconds() > drainGap && b.idle < seldomIdle {
-			b.beginLanding(max(b.queue, leastDrain), now)
-		}
+		b.leaveSteady(target, now)
 		return correction
 	}
 	return 1
 }
 
+// leaveSteady begins a start, a bout or a landing, if one is due.
+func (b *budget) leaveSteady(target float64, now mono.Time) {
+	empty := b.idle > emptyIdle && b.price(b.latest) < target && b.isLimit(now)
+	switch {
+	case empty && b.firstStart == hasty && b.found == 0:
+		b.enter(starting, now)
+	case b.pinned > patience || b.untried(target, now):
+		b.beginBout(target, now)
+	case now.Sub(b.entered).Seconds() > drainGap && b.idle < seldomIdle:
+		b.beginLanding(max(b.queue, leastDrain), now)
+	}
+}
+
 func (b *budget) start(target float64, now mono.Time) {
 	if queued := b.standing > target/2 && b.queue > target; queued || b.congestion() > overflowing {
+		if b.firstStart == undecided && b.lags(b.entered, now) < hastyLags {
+			b.firstStart = hasty
+		} else {
+			b.firstStart = sound
+		}
 		b.enter(steady, now)
 		b.base = max(b.base/3, b.carried.quick)
 		b.held = keptShare * b.carried.quick
@@ -207,7 +234,7 @@ func (b *budget) setRate(rate float64, l load) {
 func (b *budget) trainGap() float64 { return float64(b.train) / max(b.share, 1) }
 
 func (b *budget) grant() wire.Grant {
-	return wire.Grant{Rate: b.share, Train: b.train, Queue: seconds(b.queue), Overflow: b.overflow, Idle: b.idle, Contested: b.state == competing}
+	return wire.Grant{Rate: b.share, Train: b.train, Queue: seconds(b.queue), Overflow: b.overflow, Idle: b.idle, Contested: b.state == competing && b.gaining}
 }
 
 func square(x float64) float64 { return x * x }

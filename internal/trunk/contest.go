@@ -51,6 +51,8 @@ type contest struct {
 	period time.Duration
 	// had arrived at the price of paid when it began, and it may gain free for nothing. tried is the lags for which it has paid nearBid.
 	had, paid, free, tried float64
+	// gaining says that it has gained more than that, or follows one that was won.
+	gaining bool
 }
 
 // segments returns the window that each connection inside would need for its share.
@@ -88,7 +90,7 @@ func (b *budget) keepFloor(correction, took float64, now mono.Time) float64 {
 
 // untried reports whether the budget holds much more than any bout has found, and delay now limits it. A long queue may still be the first flights'.
 func (b *budget) untried(target float64, now mono.Time) bool {
-	limited := b.isLimit(now) && b.queue > nearBid*target && b.queue < 4*target
+	limited := b.isLimit(now) && b.price(b.queue) > nearBid*target && b.queue < 4*target
 	return limited && b.held > outgrown*b.found && now.Sub(b.entered).Seconds() > patience
 }
 
@@ -111,6 +113,7 @@ func (b *budget) compete(target float64, now mono.Time) float64 {
 		b.had = max(b.had, c.quick)
 	}
 	gain, bid := c.mid/b.had/b.free, math.Inf(1)
+	b.gaining = gain > 1 || b.period > firstPeriod
 	if b.period == firstPeriod {
 		bid = (stake*b.paid+bidScale)*math.Pow(max(1, gain), worth) - bidScale
 	}
@@ -128,9 +131,12 @@ func (b *budget) compete(target float64, now mono.Time) float64 {
 	if pressure > nearBid || !b.isLimit(now) {
 		b.tried += b.part
 	}
-	if now >= b.truce && b.tried < triedLags {
+	fruitless := b.free == firstFreeGain && gain < 0.95 && b.period == firstPeriod // so no other budget has had to answer it
+	switch {
+	case b.tried < triedLags && now >= b.truce:
 		b.truce = b.clock.next(firstPeriod, now)
-	} else if now >= b.truce {
+	case b.tried >= triedLags && (now >= b.truce || fruitless):
+		b.truce = now
 		b.endBout(gain > victory || b.period > firstPeriod, now)
 	}
 	return min(max(1+rateGain*(bid-b.latest)/b.lag, leastCorrection), 1.05)

@@ -9,9 +9,9 @@ import (
 // Each train costs both hosts a wake-up and system calls, and long ones overflow queues and leave paths idle between them.
 
 const (
-	shortestTrain, wholeTrain, longestTrain = 3 * datagram, 16 * datagram, 44 * datagram
-	// A usual train is trainTime seconds of the whole trunk's rate, which is eight times as long on one of eight paths.
-	trainTime, firstStretch = 160e-6, 4.5
+	shortestTrain, wholeTrain, longestTrain = 2 * datagram, 16 * datagram, 44 * datagram
+	// A usual train is trainTime seconds of the whole trunk's rate, which is eight times as long on one of eight paths, and leastUsual at least.
+	trainTime, leastUsual, firstStretch = 160e-6, 3 * datagram, 4.5
 	// A full queue cuts the ends off long trains, and drops little of TCP's. So in a bout they have no more than boutTrain.
 	boutTrain = 8 * datagram
 	// Hosts that leave trains unread for lateHosts seconds are short of cores, and shorter trains would make that worse.
@@ -20,7 +20,7 @@ const (
 
 // firstLength returns that of trains under a first rate, which is a low guess. Senders that are out of step would overflow the queues with long ones.
 func firstLength(rate float64, by pacing) float64 {
-	usual := min(max(rate*trainTime, shortestTrain), longestTrain)
+	usual := min(max(rate*trainTime, leastUsual), longestTrain)
 	if by == sendersPace {
 		return usual
 	}
@@ -30,7 +30,7 @@ func firstLength(rate float64, by pacing) float64 {
 // fitTrains shortens them while they overflow a queue that is never long, or one that others keep full, or leave paths idle between long waits.
 func (b *budget) fitTrains(target float64, by pacing, now mono.Time) {
 	lossy, unused := b.congestion() > traceLoss, b.carried.slow < 0.8*b.rate/b.yield
-	usual := max(b.base, b.found) * trainTime
+	usual := max(max(b.base, b.found)*trainTime, leastUsual)
 	shortenTo := func(least float64) { b.length = max(b.length*math.Exp(-0.15*b.part), min(b.length, least)) }
 	switch {
 	case b.state == starting:
