@@ -23,3 +23,88 @@
 | Waits, and arming them | 3.2 | 4.3 | 3.7 | 2.1 |
 | Our code on the way out | 0.8 | 6.9 | 18.2 | 1.5 |
 | On the way in, and the rest | 8.4 | 7.5 | 7.8 | 12.4 |
+
+The first column was the machine's first night, which is always the dearest. Other nights of that build took 4.2 to 4.3 at render hosts.
+
+## The roofline
+
+**The filer's target is out of reach while the lab's links carry datagrams one by one.** Interrupts, sends, reads and writes, nearly all of it the kernel's, are 49% of its time in scenes and 69% in frames. That is 1.1 and 1.7 CPU-seconds a Gbit with a daemon that computes nothing.
+For a render host the same rows come to 2.4 and 1.8. The prototype's 0.7 to 1.0 and 2 to 3 were taken in an earlier rig, which ran the hosts' receiving on its fabric's cores. This one charges it to whichever daemon it interrupts.
+
+So the cost goes by events, and not by bytes. A render host has a train about every 30 ms and cold caches each time, so a train of 20 kB costs it about 700 µs, of which the cipher is 15.
+These counts are of 100 real hosts on four cores, with the full night's train length and report interval.
+
+| For each train | Scenes | Frames |
+|---|---|---|
+| Datagrams in it | 14 | 11 |
+| Writes to the receiver's device | 1.6 | 2.3 |
+| TCP acknowledgements | 1.7 | 2.2 |
+| Acks | 1.1 | 1.2 |
+| Control datagrams, both ways, with those of the start | 1.3 | 1.4 |
+
+A whole train costs its receiver two sleeps and about twenty system calls, of which half are epoll's. TCP hands the filer about 4 kB in each read, as it sizes its super-packets by the connection's rate.
+
+**A wrong guess:** that trains had half their length. In the simulated night at full size, nine in ten are as long as their budget allows, which is 12 datagrams. The rest of the 1.35 datagrams a segment is acknowledgements and control.
+
+## What was kept
+
+| Change | Why | Gain by itself |
+|---|---|---|
+| No ordinary system call in a chore that runs every second or two (`rawcall`). A light host reads its load every 10 s, unless `status` asks. A worker rouses the monitor only after a dozen rounds with no break | Each such call woke Go's monitor, which naps about sixty times unless it finds all idle. On full cores it seldom does, and it took 10% | 7 to 8% of a render host's CPU, and 12% of its context switches. With only calls to carry, 3.8 ms a second became 2.8, with the last row too |
+| Wait for a train whose first read was just full | The next read found nothing, which ended the wait. A fifth of the trains in one trace came in pieces for that | 2%, and 5% of the switches |
+| Read the device into the room that a stream has emptied | A sender made two buffers of 550 kB, which was half of what it allocated in frames, and set off a collection | Not timed alone |
+| Linger in the kernel only after four brief sleeps | One was enough to wake a second thread, and then to time out | 1 to 4%, and 5 to 8% of the switches |
+
+Those gains are of 96 render hosts that ran different builds in one night, and took each host in turn. Whole nights on that busy machine differed by 10%.
+
+| At 900 hosts, on the quiet VM | Filer, scenes | Frames | Render hosts, scenes | Frames |
+|---|---|---|---|---|
+| 534d8a29, under `perf`, two nights each | 2.26, 2.05 | 2.49, 2.58 | 4.80, 4.23 | 5.23, 5.68 |
+| 5587df1c, two other seeds, on another such VM | 2.11, 1.97 | 2.53, 2.43 | 4.11, 3.84 | 4.78, 4.60 |
+
+**Both targets are missed.** Render hosts gained about a tenth, and the filer nothing. The second row also has that day's other changes.
+
+## What lost
+
+The same two seeds, in turn with the last row above. That took 1.21 and 1.19 times its limit in scenes, and 1.26 and 1.29 in frames.
+
+| | Filer, scenes | Frames | Render, scenes | Frames | Times the limit: scenes; frames |
+|---|---|---|---|---|---|
+| The Ack rides in the datagram of TCP's (`experiments/cpu/ack-rider.patch`) | 2.16†, 1.89 | 2.45†, 2.37 | 4.48†, 4.01 | 5.35†, 4.41 | 1.34†, 1.16; 1.56†, 1.26 |
+| That, and a TCP acknowledgement replaces the last in its batch (`experiments/cpu/thin-acks.patch`) | 1.96, 1.95 | 2.34, 2.20 | 3.93, 3.96 | 4.64, 4.51 | 1.17, 1.17; 1.26, 1.31 |
+| The rider, and render hosts on one P | 2.22, 2.15 | 2.20, 2.38 | 4.14, 4.00 | 4.36, 4.26 | 1.21, 1.14; 1.27, 1.26 |
+| The rider, and `trainTime` doubled | **1.75, 1.63** | 2.21, 2.16 | **3.71, 3.66** | 4.43, 4.33 | 1.27, 1.23; **1.39, 1.35** |
+
+† That machine's first night.
+
+- **Seven Acks in ten found a ride**, but a datagram a train is only 2 to 4% of the filer's time. Both of its nights also had 29 or more stalled jobs, against 2, though the other rows did not. In the simulation it slowed frames on paths of unequal length, from 1.18–1.27 to 1.29–1.35. We guess that is because the Ack then returns by another path.
+- **Thinning** found little in scenes, where the acknowledgements come in separate batches. In frames it took out a third.
+- **One P** spares the second thread that each hand-over to the control goroutine wakes, and a fifth of the switches. It gained 5 to 6% on four cores, but at full size only in frames. It would need a rule for going back, and lets any long goroutine stall the data path.
+- **Longer trains are the one large gain**, and they leave the render hosts' cores only 82% busy. But paths idle more, so the phases took 4 to 8% longer. They would suit a filer that is short of cores.
+
+## What is left
+
+- **The inbox** is 2.7 MB of a render host's heap of 3.7, and all pointers. A collection, at 3 to 7% of a phase, mostly scans that.
+- **A tick or a report wakes two threads.** The goroutine that the poller wakes could run the turn itself.
+- **The route check** asks the kernel about 24 times a second on a host with four peers: 3%.
+- **Larger super-packets** would spare the filer most of its reads. That is `tcp_min_tso_segs`, which is the operator's.
+
+## Idle calls
+
+[Three seeds](checks/first-trunks-timed.md) had shown `rpc-idle` 8 to 14% slower than at e3a2b90a. **Twenty do not.** In ten pairs of two seeds, in alternating order on the quiet VM, e3a2b90a's medians averaged 556 µs (522 to 632) and this build's 571 (511 to 659).
+That is 2.7% ± 1.9, or 1.2% without the machine's first pair. Traces of both builds show the same system calls in the same order. Nothing was changed for it.
+
+## Pings
+
+10,000 peers that each ping once a second, on four shared cores. The hub took 57 µs for each in `perf`'s samples, and 67 to 86 by the lab's count.
+
+| Part | % |
+|---|---|
+| Control | 21 |
+| Sends, of which the lab's interrupt to its router's core is 11.5 | 19 |
+| Our code on the way in and out: mostly single look-ups, which suggests cache misses | 28 |
+| Writes and reads of the device, and reads of sockets | 13 |
+| Waits, and Go's scheduler | 12 |
+| The cipher, and chores | 7 |
+
+**The target of 40% is missed.** The trial that halved a ping's cost had one peer, and began with no nap. A hub has had one of 0.5 ms since, and wakes 2,000 times a second. Five pings then come by five sockets and five queues, so they share no system call.
