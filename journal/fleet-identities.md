@@ -31,6 +31,7 @@ The host still needs the fleet's key, or it would give its ID token to whoever a
 | Keeps a key until a token fails, however long ago the issuer withdrew it | Starts afresh every 5 minutes, and refuses while the issuer is down |
 | Fetches the keys for each token that fails, and anybody can send one | Makes 1 request a second to an issuer, after 10 |
 | Follows `jwks_uri` and redirects anywhere, and reads any length | Allows only HTTPS, and 1 MiB |
+| Reads `AUD` as `aud`, and so on. A tester, a model, joined with another audience and after the expiry that way | Refuses a token with such a claim |
 | Gives a failed fetch and a wrong signature the same kind of error | Watches the key set, and answers 503 for the first, so that a host tries again |
 
 A stranger who sends wrong tokens can use up those requests, and so delay joins after each 5 minutes. The limit on refusals for each address slows that, and does not stop it.

@@ -116,6 +116,9 @@ func TestWrongIDTokensAreRefused(t *testing.T) {
 		{i.idToken(`"exp":`, `"exp":1,"was":`), "expired"},
 		{i.idToken(`"exp":`, `"was":`), "expired"},
 		{i.idToken(`"exp":`, `"nbf":99999999999,"exp":`), "before the nbf"},
+		{i.idToken(`"aud":["farm"]`, `"aud":"other","AUD":"farm"`), "could pass for aud"},
+		{i.idToken(`"exp":`, `"exp":1,"Exp":`), "could pass for exp"},
+		{i.idToken(`"iss":`, `"iss":"https://other.example.org","i\u017fs":`), "could pass for iss"}, // a long s
 		{i.idToken(i.url, i.url+"/other"), "no identity with the issuer"},
 		{sound[0] + "." + strings.Split(i.idToken(), ".")[1] + "." + sound[2], "failed to verify"},
 		{header(`{"alg":"none"}`) + "." + sound[1] + ".", "malformed"},

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -77,8 +79,24 @@ func (v *Verifier) Verify(ctx context.Context, token string, identities []config
 		return nil, fmt.Errorf("the ID token is refused: %.300s", err.Error())
 	}
 	var claims json.RawMessage
-	err = verified.Claims(&claims)
-	return &Proof{Issuer: name, Subject: verified.Subject, Expires: verified.Expiry, audience: verified.Audience, claims: claims}, err
+	if err := cmp.Or(verified.Claims(&claims), checkSpelling(verified)); err != nil {
+		return nil, err
+	}
+	return &Proof{Issuer: name, Subject: verified.Subject, Expires: verified.Expiry, audience: verified.Audience, claims: claims}, nil
+}
+
+// checkSpelling refuses a claim that the library would take for a standard one, as it ignores case. An issuer may let its customers add such claims.
+func checkSpelling(token *oidc.IDToken) error {
+	var claims map[string]json.RawMessage
+	err := token.Claims(&claims)
+	for name := range claims {
+		for _, standard := range []string{"iss", "sub", "aud", "exp", "nbf"} {
+			if name != standard && strings.EqualFold(name, standard) {
+				return fmt.Errorf("the ID token is refused: its claim %q could pass for %s", name, standard)
+			}
+		}
+	}
+	return err
 }
 
 func names(identities []config.Identity, issuer string) bool {
