@@ -31,6 +31,25 @@ By its weight the rush is due 46% of the trunk, and its path has 12%. That gap i
 - The excess is what clears the path. A leg's weight settles where its queue is 4 ms above the mean for each factor of e, and other lanes leave a path that is slower than the mean.
 - **A wrong guess:** that use can be measured against the lowest class's rate. When a host fell from urgent to bulk, all the others then seemed to use little, and were offered eight shares each: 59 to 84% of the trunk was used. Shares are now filled like water, against the sum of all rates.
 - A stream that loses its share may have 17 s of packets queued. One drop there, to slow TCP, stopped the receiving program for all that time. Such a queue now drops nothing. A drop from just before the fall still does that, as its retransmission may not pass the queue.
+- A faster weight for the legs that an urgent one outranks, by 3 or 6 times, gave the rush nothing in scenes and less in frames, and raised the queues by 3 ms.
+
+## The artist
+
+Its packets take no turn, so they wait only in their path's queue. That is 7 ms on average, but trains meet by chance, and the slowest 1% find it full. Nothing says which legs share the artist's path, so the whole trunk must be *gentle*, for as long as interactive packets are sent.
+
+These are `simnight --artist --class bulk`, on two seeds. The wait is the 99th percentile over the least.
+
+| The budget's target; train; floor | Scenes: wait, ms; lost, % | Frames | Trunk used, % |
+|---|---|---|---|
+| As usual: 6 ms; 16 datagrams; 93% | 18–19; 0–0.06 | 20; 0.22 | 95–98 |
+| 2 ms; 6; 80%, and no bout without cause | 8–17; 0–0.03 | 20; 0.28–0.36 | 91–93 |
+| 1.2 ms; 4; 70%, and half the first rate | 6–8; 0 | 17–20; 0.08–0.12 | 84–90 |
+| **1.5 ms; 5; 75%,** with the rush beside it, three seeds | 7–12; 0 | 18–20; 0.14–0.20 | 86–90 |
+
+- **Frames miss, in their first 0.3 s.** 298 hosts begin within 20 ms, and their first flights leave before any grant: half is dropped. From then on the queues are as short as in scenes.
+- **The rush first spoilt it.** Its own path's queue counted in the trunk's mean, which then could not come down to 1.5 ms, and the trunk was 60 to 90% used. A host that is offered much more than it uses now tells the budget only what has arrived, and on a gentle trunk it is offered 3 times its use. With 2 times the rush got 49 to 70 Mbit/s, with 3 times 61 to 75, and with 4.5 times the trunk lost 3 more points.
+- **A hub that stalls pays more.** With every host stopped for a sixth of the time, a gentle trunk is 61 to 66% used and a usual one 86 to 89%, as only a queue feeds the paths meanwhile. Hosts that read late keep their long trains, and add that lateness to the target.
+- Beyond its fifth, an interactive flow that cannot be a stream is dropped, while a crowd waits. Outside a crowd nothing knows the trunk's rate, so only a cap bounds it.
 
 ## Outside a crowd
 

@@ -47,6 +47,18 @@ Simulated, with real `plane` and CUBIC: a cap of 40 Mbit/s at 20 ms, 30 hosts an
 - **CoDel's 5 ms** left one connection 88 to 95%, as its cuts emptied the queue. A site's cap signals at 25 ms, and not at all in the second after a host first has to ask. Flows are queued apart, so light ones do not wait that long.
 - **A host that waited asked for everything** at first. Then each small burst would take a full share for 400 ms. It now asks for its backlog, and for four times its use if it has used its part. 19 hosts that send a burst every 0.7 s leave the busy one 89%.
 
+### A crowd that ends all at once
+
+`simnight --cap 0.5 --length 4s --phases frames` has 298 uploads under one cap. They have all of it from 0.6 s on. But they end within 3 s of each other, and a host that is done keeps its lease for about half a second. So use falls to half of the cap as the last sixth ends, and the last takes 1.5 times as long as the cap allows.
+
+| Tried | Last job, times the cap's limit | TCP resent, % |
+|---|---|---|
+| As built | 1.53 | 20, nearly all dropped before the wire |
+| No signal to a flow with under 16 KiB waiting; under 128 KiB | 1.52; 1.50 | 13; 0 |
+| With the first, a busy host confirms a deep cut after 60 ms | 1.52 | 13 |
+
+Neither was kept.
+
 ## Not built
 
 - Caps that nest, since a flow waits in one queue.

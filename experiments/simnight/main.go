@@ -73,6 +73,7 @@ func command() *cobra.Command {
 	f.DurationVar(&n.Freeze, "freeze", 0, "each host stops for about this long at a time, a sixth of the time")
 	f.DurationVar(&n.Wait, "wait", 0, "each render host's daemon waits about this long for a core, over and over")
 	f.DurationVar(&n.Skew, "skew", 0, "the last path is this much longer than the first, each way")
+	f.Float64Var(&n.SiteCap, "cap", 0, "each site's hosts share a cap of this share of each trunk, which the limit ignores")
 	f.BoolVar(&n.Guests.Artist, "artist", false, "an artist exchanges 4 Mbit/s of UDP with the first filer")
 	f.BoolVar(&n.Guests.Rush, "rush", false, "one more connection runs from a second into each phase until half of the jobs are done")
 	f.StringVar(&o.jobs, "class", "", "the jobs' class in the filers' rules, which make the artist interactive and the rush urgent")

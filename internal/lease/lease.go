@@ -33,7 +33,8 @@ const (
 	Absence = 10 * time.Minute
 	lasting = 1.0 / 8
 	// A host never lends the kept part of its share, so that it never stops.
-	kept = 1.0 / 64
+	kept      = 1.0 / 64
+	unlimited = 1e12
 )
 
 // Limit is what holds a host to its part of one cap.
@@ -149,6 +150,11 @@ func (n *Node) reviewHoldings(all []terms, now mono.Time) {
 		h.setTerms(t, n.rules.Dealers, now)
 		if holdings = append(holdings, h); t.rate > 0 {
 			inForce = append(inForce, t.site)
+		}
+	}
+	for _, h := range n.holdings {
+		if h.limit != nil && !slices.Contains(inForce, h.site) { // what waits there holds up its flows until it has left
+			h.limit.SetRate(unlimited, now)
 		}
 	}
 	if n.holdings = holdings; slices.Equal(inForce, n.inForce) {

@@ -43,7 +43,7 @@ type capped struct {
 	queue     *Ingress
 	relay     *cappedFrames
 	channel   uint8
-	// stale is when a frame of data is no longer worth its share of the rate.
+	// stale is when it is no longer worth its share of the rate.
 	stale mono.Time
 }
 
@@ -231,7 +231,7 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 		o.noteStranded(q, it, now)
 	}
 	o.plane.cfg.Firewall.Classify(&f.classed, firewall.Outbound, &it.Info, t.filter)
-	batch := capped{backlog: f.backlog, peer: t.addrs[0], class: f.classed.Class, queue: q, stale: mono.Never}
+	batch := capped{backlog: f.backlog, peer: t.addrs[0], class: f.classed.Class, queue: q, stale: c.Stale(now)}
 	if it.Info.FirstFragment || it.Info.LaterFragment {
 		batch.packets, batch.fragments = [][]byte{slices.Clone(raw)}, true
 		o.datagram = cappedDatagram{batch, f, it.Info.FragID, int(c.Bits()/8*shape.Grace.Seconds()) - len(raw), now}

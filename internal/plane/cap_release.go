@@ -57,6 +57,10 @@ func (o *Outbound) stampCapped(batch capped, now mono.Time) {
 		o.sendCappedFrame(batch, now)
 		return
 	}
+	if now >= batch.stale {
+		o.plane.dropCapped(len(batch.packets) + batch.joined)
+		return
+	}
 	o.lock(batch.queue)
 	if !o.plane.peers.shut(batch.peer, now) || batch.continuesDatagram() || !o.plane.returnToGate(batch, now) {
 		o.releasing = batch.backlog

@@ -253,6 +253,10 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	if it.passesCap {
 		o.capping.Use(len(it.Data))
 	}
+	if f.stream == nil && f.classed.Class == qos.Interactive && !o.plane.streams.trunks.Admits(&t.peer.streams.trunk, len(it.Data), now) {
+		o.plane.drop(DropOverShare, it.Segments())
+		return
+	}
 	if f.stream == nil {
 		f.planTail(it, now)
 	}

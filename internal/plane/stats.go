@@ -22,6 +22,7 @@ const (
 	DropTooLong
 	DropKeyExhausted
 	DropRateCap
+	DropOverShare
 	DropPacing
 	DropGaveWay // never counted, but its metric is released
 	DropWindowQueue
@@ -60,7 +61,7 @@ var dropNames = [NumDrops]string{
 	DropInLocalAddr: "in_local_addr", DropInRemoteAddr: "in_remote_addr", DropInNoRule: "in_no_rule",
 	DropLostHead: "lost_head", DropLate: "late", DropDevice: "device", DropControlBusy: "control_busy",
 	DropRateCap: "rate_cap", DropForbidden: "forbidden", DropTooLong: "too_long", DropWindowQueue: "window_queue",
-	DropStandInReset: "stand_in_reset",
+	DropStandInReset: "stand_in_reset", DropOverShare: "over_share",
 }
 
 // String returns the reason's name in status and metrics.

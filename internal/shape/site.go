@@ -17,6 +17,9 @@ const leastRate = 8e3
 // siteTarget is the wait that a Site's flows may keep. One connection often has a whole long trunk's cap, and with less its cuts would leave that unused.
 const siteTarget = 25 * time.Millisecond
 
+// siteLife is the longest that a packet is worth keeping at a Site's cap. A host's part may fall to a hundredth, with its queue full.
+const siteLife = 2 * time.Second
+
 // askTime is about how long a host takes to be given its part. A queue that stands meanwhile is no reason to slow TCP.
 const askTime = time.Second
 
@@ -115,6 +118,14 @@ func (all Caps[B]) UpdateSites(wanted []Site, notify func()) (next, sites Caps[B
 }
 
 func (c *Cap[B]) isSite() bool { return c.site != Site{} }
+
+// Stale returns when a packet that joins c now is to be dropped.
+func (c *Cap[B]) Stale(now mono.Time) mono.Time {
+	if c.isSite() {
+		return now.Add(siteLife)
+	}
+	return mono.Never
+}
 
 // SiteFor returns the first Site's cap that leads to one of a peer's groups, or nil.
 func (all Caps[B]) SiteFor(groups []string) *Cap[B] {

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/qos"
@@ -111,6 +112,44 @@ func TestAnInteractiveTransferGetsAFifthOfACrowdedTrunk(t *testing.T) {
 		each, sum := s.pulled(all, 3*second)
 		s.Logf("%.0f%%", 100*each[0]/sum)
 		s.want(each[0] > 0.12*sum && each[0] < 0.28*sum, "it gets %.0f%%", 100*each[0]/sum)
+	})
+}
+
+// interactiveBesideACrowd returns a flow from a hub to one of the crowd that it sends transfers to, and their share of the trunk.
+func (s scene) interactiveBesideACrowd(gap time.Duration) (*sim.Flow, float64) {
+	const rate = 100e6
+	c := s.oneSite(sim.Link{Delay: 5 * ms, Rate: rate / 2, Queue: 20 * ms}, 2, 24)
+	setClasses(c.hub, []config.ClassRule{{Rule: config.Rule{Proto: config.ProtoUDP}, Class: qos.Interactive}})
+	var all [][]*sim.Transfer
+	for _, h := range c.peers {
+		all = append(all, []*sim.Transfer{s.AddTransfer(c.hub, h, sim.TransferOptions{})})
+	}
+	s.run(3 * second) // a crowd this small may take 2 s to settle as one
+	early := s.AddFlow(c.hub, c.peers[0], gap, 1200)
+	s.run(2 * second)
+	early.Stop()
+	f := s.AddFlow(c.hub, c.peers[0], gap, 1200)
+	f.Timed = true
+	_, sum := s.pulled(all, 3*second)
+	return f, sum * 8 / 3 / rate
+}
+
+// As normal traffic it waits 6 ms in the median.
+func TestAnInteractiveFlowMeetsShortQueuesInACrowd(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		f, others := s.interactiveBesideACrowd(5 * ms)
+		wait := slices.Sorted(slices.Values(f.Delays))[len(f.Delays)/2] - 5*ms
+		s.Logf("%v, %d lost, %.0f%%", wait, f.Skipped(), 100*others)
+		s.want(wait < 4*ms && f.Skipped() <= f.Sent/100 && others > 0.7, "it waits %v and loses %d, and the others get %.0f%%", wait, f.Skipped(), 100*others)
+	})
+}
+
+func TestAnInteractiveFloodTakesOnlyItsFifth(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		f, others := s.interactiveBesideACrowd(200 * time.Microsecond) // 48 Mbit/s
+		share := float64(f.Received) * 1200 * 8 / 3 / 100e6
+		s.Logf("%.0f%%, %.0f%%", 100*share, 100*others)
+		s.want(share > 0.1 && share < 0.25 && others > 0.55, "it gets %.0f%%, and the others %.0f%%", 100*share, 100*others)
 	})
 }
 

@@ -147,6 +147,25 @@ func TestHostsWithSmallBurstsLeaveASitesCapToTheBusyOne(t *testing.T) {
 	})
 }
 
+// Its queue at the cap then holds seconds of packets.
+func TestATransferGoesOnWhenItsPartOfACapFallsAndWhenTheCapEnds(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		c := s.cappedSite(1, 200)
+		transfer := c.upload(c.hosts[0])[0][0]
+		s.run(3 * second)
+		c.lighthouses[0].Kill()
+		transfer.Stall()
+		s.run(6 * second)
+		fallen := transfer.Stall()
+		c.hosts[0].Config.SiteCaps = config.SiteCaps{}
+		c.hosts[0].Reload()
+		before := transfer.Receiver.Read()
+		s.run(4 * second)
+		freed := 8 * float64(transfer.Receiver.Read()-before) / 4
+		s.want(fallen < 1800*ms && freed > siteCap, "it stalls for %v, and then gets %.0f bit/s", fallen, freed)
+	})
+}
+
 func TestASitesCapIsSharedByClass(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		c := s.cappedSite(2, 6)

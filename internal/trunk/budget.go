@@ -83,6 +83,8 @@ type budget struct {
 	train  int
 	length float64
 
+	// gentle says that interactive packets share the paths.
+	gentle bool
 	// yield is as in calibrate.
 	yield float64
 	// hosts and connections are smoothed from the load.
@@ -100,11 +102,15 @@ type budget struct {
 // step is called with each train and each sample, and changes the rate when that is due.
 func (b *budget) step(l load, roundTrip time.Duration, by pacing, now mono.Time) {
 	if b.used == 0 || now.Sub(b.used) > linger+4*roundTrip {
-		*b = budget{gauge: gauge{trip: roundTrip.Seconds() + usualTarget, stepped: now}, calm: now, yield: 1, clock: b.clock}
+		*b = budget{gauge: gauge{trip: roundTrip.Seconds() + usualTarget, stepped: now}, calm: now, yield: 1, clock: b.clock, gentle: b.gentle}
 	}
 	b.used = now
 	if b.state == unmeasured {
-		b.base = max(float64(l.hosts)*firstRate(roundTrip), l.rate)
+		first := firstRate(roundTrip)
+		if b.gentle {
+			first *= gentleFirst
+		}
+		b.base = max(float64(l.hosts)*first, l.rate)
 		b.length = firstLength(b.base, by)
 		b.setRate(b.base, l)
 		if b.due(now) {
@@ -128,6 +134,9 @@ func (b *budget) step(l load, roundTrip time.Duration, by pacing, now mono.Time)
 	}
 
 	target := min(max(usualTarget+fairness*math.Log(usualRate*float64(l.hosts)/b.base), leastTarget), mostTarget)
+	if b.gentle {
+		target = min(target, gentleTarget+b.late)
+	}
 	correction := b.steer(target, took, now)
 	b.base = max(b.base, leastShare*float64(l.busy))
 	b.fitTrains(target, by, now)
@@ -226,6 +235,9 @@ func (b *budget) setRate(rate float64, l load) {
 	b.rate, b.share = rate, rate/max(b.hosts, float64(l.busy))/b.yield
 	if b.state == unmeasured {
 		b.share = rate / float64(l.hosts)
+	}
+	if b.gentle && b.late <= lateHosts {
+		b.length = min(b.length, gentleTrain)
 	}
 	b.train = int(math.Round(b.length/datagram)) * datagram
 }

@@ -121,8 +121,10 @@ func (t *Table[T]) Heard(c *Claim[T], f Feedback, now mono.Time) (shift time.Dur
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	b := &tr.out.budget
-	if b.tally.add(news); f.Sent != 0 {
-		b.sample(c.queue(f.Sample)+p.delays.hidden(), f.RTT, min(f.RTT, f.Held+f.Unread))
+	if b.tally.add(p.out.news(news)); f.Sent != 0 {
+		if !p.out.pressing {
+			b.sample(c.queue(f.Sample)+p.delays.hidden(), f.RTT, min(f.RTT, f.Held+f.Unread))
+		}
 		c.moveTo(c.place + b.share*c.balance(b.grant(), f.Sample, now))
 	}
 	tr.stepOut(now)

@@ -79,6 +79,9 @@ func (b *budget) keepFloor(correction, took float64, now mono.Time) float64 {
 		b.held *= 1 - b.part/10
 	}
 	floor := floorShare * b.held
+	if b.gentle {
+		floor = gentleFloor * b.held
+	}
 	if b.base <= floor && b.isLimit(now) {
 		b.pinned += took
 	} else {
@@ -91,7 +94,7 @@ func (b *budget) keepFloor(correction, took float64, now mono.Time) float64 {
 // untried reports whether the budget holds much more than any bout has found, and delay now limits it. A long queue may still be the first flights'.
 func (b *budget) untried(target float64, now mono.Time) bool {
 	limited := b.isLimit(now) && b.price(b.queue) > nearBid*target && b.queue < 4*target
-	return limited && b.held > outgrown*b.found && now.Sub(b.entered).Seconds() > patience
+	return limited && !b.gentle && b.held > outgrown*b.found && now.Sub(b.entered).Seconds() > patience
 }
 
 func (b *budget) beginBout(target float64, now mono.Time) {

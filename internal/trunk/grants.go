@@ -52,10 +52,12 @@ func (t *Table[T]) Arrived(p *Peer[T], a Arrival, now mono.Time) wire.Grant {
 	if a.Waiting > 0 {
 		p.in.busyUntil, p.in.connections, b.limited = now.Add(min(seconds(3*b.trainGap())+2*countGap, linger)), a.Waiting, now
 	}
-	if b.tally.add(tally{a.Bytes, a.Lost, a.Truncated}); a.Timed {
+	if b.tally.add(p.in.news(tally{a.Bytes, a.Lost, a.Truncated})); a.Timed && !p.in.pressing {
 		queue := max(0, a.Late)
 		b.sample(queue, tr.roundTrip+queue, 0)
 	}
+	in.gentle = tr.interactive.lately(now)
+	b.gentle = in.gentle
 	b.step(in.count(now), tr.roundTrip, sendersPace, now)
 	grant := b.grant()
 	grant.Rate *= p.in.factor()

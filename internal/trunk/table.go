@@ -39,9 +39,10 @@ type trunk[T any] struct {
 	roundTrip time.Duration
 	peers     int
 	// large says that those are enough to make a crowd.
-	large   atomic.Bool
-	out, in direction
-	turns   turns[T]
+	large       atomic.Bool
+	out, in     direction
+	turns       turns[T]
+	interactive interactive
 	// share and train are copies of out's, for legs to read without the lock.
 	share, train atomic.Int64
 }

@@ -18,9 +18,11 @@ const (
 	classMemory = 500 * time.Millisecond
 	// A host is offered classHeadroom times what it uses, or firstPart of the trunk if that is more. Its legs' weights take the
 	// excess off again, which keeps their paths' queues above the mean, so that other lanes leave.
-	classHeadroom, firstPart = 8, 1.0 / 16
+	classHeadroom, firstPart = 8.0, 1.0 / 16
 	// leastFirst is the least that firstPart comes to, in shares.
 	leastFirst = 2
+	// One that is offered pressingFrom times its use is pressing.
+	pressingFrom = 1.5
 	// What some hosts leave is dealt to the others, fillings times over.
 	fillings = 3
 )
@@ -32,6 +34,8 @@ type standing struct {
 	// mix counts the legs to it that wait for a turn, or have one. A sender last showed its class at confirmed.
 	mix       qos.Mix
 	confirmed mono.Time
+	// pressing says that it is offered much more than it uses. What its trains meet is then its own doing, and no news of the trunk.
+	pressing bool
 	// factorBits is read without the lock.
 	factorBits atomic.Uint64
 }
@@ -84,6 +88,10 @@ func (c *crowd) weigh(now mono.Time) {
 	// These are in shares of the mean host, so all of them come to busy.
 	first := max(leastFirst, firstPart*busy)
 	used := func(m *member) float64 { return m.rate * busy / carried }
+	headroom := classHeadroom
+	if c.gentle {
+		headroom = gentleHeadroom
+	}
 	level := 0.0 // for each unit of weight
 	for range fillings {
 		left, weight := busy, 0.0
@@ -102,7 +110,9 @@ func (c *crowd) weigh(now mono.Time) {
 	}
 	for _, m := range c.members {
 		if m.class != qos.Unmatched {
-			m.factorBits.Store(math.Float64bits(min(level*mix.Weight(m.class), max(first, classHeadroom*used(m)))))
+			offered := min(level*mix.Weight(m.class), max(first, headroom*used(m)))
+			m.pressing = used(m) > leastFirst && offered > pressingFrom*used(m)
+			m.factorBits.Store(math.Float64bits(offered))
 		}
 	}
 }
@@ -111,3 +121,11 @@ func (m *member) competes(now mono.Time) bool { return m.isBusy(now) && m.class 
 
 // evenRate returns m's rate, less what it owes to its class. A crowd is none the smaller for having an urgent host.
 func (m *member) evenRate() float64 { return m.rate / max(1, m.factor()) }
+
+// news returns what the budget is to hear of m's bytes.
+func (m *member) news(all tally) tally {
+	if m.pressing {
+		return tally{acked: all.acked}
+	}
+	return all
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/fleet/keyring"
+	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
 	"laneway/internal/units"
@@ -104,6 +105,9 @@ func (c *census) skippedSections(h *store.Host, r *store.Report) (found problems
 	}
 	for _, section := range c.rules.Skipped(h.Current.Groups, r.Sections) {
 		found.add("not_applied", warning, "upgrade Laneway there", "Its version does not apply %q of the shared rules.", section)
+	}
+	if len(c.rules.Trunks) > 0 && slices.ContainsFunc(h.Current.Addrs, c.rules.IsLighthouse) && !slices.Contains(r.Sections, policy.SectionTrunks) {
+		found.add("not_applied", warning, "upgrade Laneway there", "Its version cannot deal the caps in trunks. If no lighthouse can, each host keeps to an equal share.")
 	}
 	return found
 }

@@ -53,6 +53,8 @@ type Night struct {
 	Skew time.Duration
 
 	Guests Guests
+	// SiteCap, if set, is the share of each trunk that its sending site may use. The limit does not allow for it.
+	SiteCap float64
 
 	// Timeline, if set, is given the busiest trunk's state ten times a second.
 	Timeline io.Writer
@@ -147,6 +149,7 @@ func (f *farm) startHosts() {
 		f.host(j.Client).Knows(f.host(j.Filer))
 	}
 	f.addGuests()
+	f.capSites()
 	for _, h := range f.Hosts() {
 		if !f.Bare {
 			h.Start()
