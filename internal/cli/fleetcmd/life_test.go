@@ -78,7 +78,8 @@ func TestAGuestEnds(t *testing.T) {
 	wantError(t, r.add("lasting").tryJoin(guestToken()), "would outlast this token's --until")
 	wantError(t, guest.tryJoin(r.token()), "is a guest, whose time only a token with its groups")
 	guest.stop()
-	if guest = r.newHost().join(r.token("--replace", "guest")); !endsWithIt(guest) {
+	first := r.token("--replace", "guest")
+	if guest = r.newHost().join(first); !endsWithIt(guest) {
 		t.Errorf("its successor can stay until %v", guest.cert().NotAfter())
 	}
 
@@ -86,6 +87,7 @@ func TestAGuestEnds(t *testing.T) {
 	r.ahead.Store(int64(31 * time.Hour))
 	wantError(t, r.newHost().tryJoin(replacement), "time is up")
 	wantError(t, guest.syncOnce(), "was a guest until")
+	wantError(t, guest.tryJoin(first), "was a guest until")
 	hosts := r.status().Hosts
 	if i := slices.IndexFunc(hosts, func(h admin.HostStatus) bool { return h.State() == "ended" && !h.Revoked }); i < 0 || len(hosts[i].Problems) > 0 || north.admits(guest.cert()) {
 		t.Errorf("it is admitted, or is not shown as ended in %+v", hosts)

@@ -35,6 +35,9 @@ func (a *authority) repeats(tx *store.Tx, h *store.Host, from caller, j *protoco
 	if h.Membership.Token != hash {
 		return false, nil
 	}
+	if h.Ended(a.Now()) {
+		return false, errEnded(h)
+	}
 	if !isUnfinished(h, j) { // a crowd behind one NAT may all have missed their replies
 		a.failures.count(from.addr.Addr())
 	}

@@ -129,9 +129,13 @@ func (a *authority) recognise(ctx context.Context, r *syncRequest) (err error) {
 		return errRevoked
 	}
 	if r.host.Ended(a.Now()) {
-		return forbid("this host was a guest until %s", r.host.Until().UTC().Format(time.RFC3339))
+		return errEnded(r.host)
 	}
 	return nil
+}
+
+func errEnded(h *store.Host) error {
+	return forbid("this host was a guest until %s", h.Until().UTC().Format(time.RFC3339))
 }
 
 // awaitNews returns as soon as there is something for the host, or it has waited long enough.
