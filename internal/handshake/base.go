@@ -169,6 +169,16 @@ func (h *Host) Peek(msg1 []byte) (*Hello, error) {
 	}, nil
 }
 
+// Marked reports whether a message 1 has Laneway's mark, and returns its InitiatorIndex. Unlike Peek, it reads no certificate.
+func (h *Host) Marked(msg1 []byte) (wire.Index, bool) {
+	n := h.curve.publicLen
+	if len(msg1) <= 2*n {
+		return 0, false
+	}
+	payload, err := wire.ParseHandshakePayload(msg1[2*n:])
+	return payload.InitiatorIndex, err == nil && payload.InitiatorIndex == mark(msg1[:n])
+}
+
 // ClaimedNetworks returns the networks of the unverified certificate in a message 1, or nil if it is malformed.
 func (h *Host) ClaimedNetworks(msg1 []byte) []netip.Prefix {
 	_, claimed, err := h.parseMessage1(msg1)

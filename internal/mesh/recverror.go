@@ -20,7 +20,7 @@ const (
 	recvErrorRate = 4000
 	// maxTold is how many indexes are answered once, outside the budget, within youthTime of
 	// a start. Otherwise the tests of the first peers told use it up, and the rest wait.
-	maxTold   = 16384
+	maxTold   = 1 << 16
 	youthTime = 20 * time.Second
 )
 

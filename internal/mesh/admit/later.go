@@ -18,6 +18,8 @@ const (
 	maxRoomWait = 500 * time.Millisecond
 	// maxBooked bounds the callers whose times are remembered.
 	maxBooked = 1 << 16
+	// Once every time up to MaxLater is taken, maxBooked more callers are put off in each MaxLater. Told nothing, each would try scores of ports.
+	putOffGap = MaxLater / maxBooked
 )
 
 // bookings spreads the return of the callers that find no room over the time in which there will be some.
@@ -28,6 +30,8 @@ type bookings struct {
 	// last is the latest time that has been given. Until then, times has each caller's.
 	last  mono.Time
 	times map[wire.Index]mono.Time
+	// putOff advances by putOffGap for each caller that has found all times taken.
+	putOff mono.Time
 }
 
 func (b *bookings) jobDone(waiting int, now mono.Time) {
@@ -42,7 +46,9 @@ func (b *bookings) jobDone(waiting int, now mono.Time) {
 }
 
 // CanBook reports whether Book may have a time to give. A flood soon takes them all, which bounds what it draws from this host.
-func (g *Gate) CanBook(now mono.Time) bool { return g.bookings.last.Sub(now) < MaxLater }
+func (g *Gate) CanBook(now mono.Time) bool {
+	return min(g.bookings.last, g.bookings.putOff).Sub(now) < MaxLater
+}
 
 // Book returns how long the caller with some index, for whom there is no room, should wait before it calls again.
 // It errs on the early side, since that costs one datagram, and a late caller leaves the workers idle.
@@ -59,8 +65,13 @@ func (g *Gate) Book(caller wire.Index, now mono.Time) time.Duration {
 	if b.last <= now || len(b.times) == maxBooked {
 		b.times = map[wire.Index]mono.Time{}
 	}
-	b.last = max(b.last.Add(jobTime*3/4), now.Add(roomIn))
-	b.times[caller] = min(b.last, now.Add(MaxLater))
+	if b.last.Sub(now) >= MaxLater { // an index is a hash, so these come back evenly
+		b.putOff = max(b.putOff, now).Add(putOffGap)
+		b.times[caller] = now.Add(MaxLater - time.Duration(caller)%(MaxLater/2))
+	} else {
+		b.last = max(b.last.Add(jobTime*3/4), now.Add(roomIn))
+		b.times[caller] = min(b.last, now.Add(MaxLater))
+	}
 	return b.times[caller].Sub(now)
 }
 

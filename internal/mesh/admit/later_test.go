@@ -34,3 +34,16 @@ func TestASlowStartDoesNotBookACrowdForSeconds(t *testing.T) {
 		t.Errorf("the last of 6,000 callers waits %v", last)
 	}
 }
+
+func TestEveryCallerOfACrowdIsGivenATimeButAFloodIsNot(t *testing.T) {
+	g, now := fullGate(0)
+	told := 0
+	for caller := wire.Index(1); g.CanBook(now) && told < 1<<20; caller, told = caller+2654435761, told+1 {
+		if wait := g.Book(caller, now); wait <= 0 || wait > MaxLater {
+			t.Fatalf("caller %d is to wait %v", told, wait)
+		}
+	}
+	if told < 50_000 || told > 2*maxBooked {
+		t.Errorf("%d were told at once", told)
+	}
+}
