@@ -37,7 +37,7 @@ func (b *backend) isLighthouse(peer *pki.Peer) bool {
 	return slices.ContainsFunc(peer.Addrs, func(addr netip.Addr) bool { return slices.Contains(hosts, addr) })
 }
 
-// snapshotOf is a status with the wanted peers. Up to peersPerTurn are read at one instant with the counters, and any more a little later.
+// snapshotOf is a status with the wanted peers. Up to peersPerTurn are read at one instant with the counters, and a longer list a little later.
 func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (*api.Status, error) {
 	b.snapshotting.Lock()
 	defer b.snapshotting.Unlock()
@@ -57,13 +57,17 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 	}
 	if err := p.control.call(ctx, func(at mono.Time) {
 		unread = slices.DeleteFunc(p.mesh.Certificates(), func(c *pki.Peer) bool { return !wanted(c) })
-		readSome(at)
+		if now = at; len(unread) <= peersPerTurn {
+			readSome(at)
+		}
 		pending, stats, links, nat = p.mesh.Pending(), p.mesh.Stats(), p.mesh.Links(), p.mesh.NAT(at)
 	}); err != nil {
 		return nil, err
 	}
 	peers := describePeers(make([]api.Peer, 0, len(read)+len(unread)), read, now)
 	addPeerClasses(peers, read, p.firewall)
+	// A described peer is a hundred times as long to move as these.
+	slices.SortFunc(unread, func(a, b *pki.Peer) int { return comparePeers(a.Name, a.Addrs, b.Name, b.Addrs) })
 	for len(unread) > 0 {
 		if err := p.control.call(ctx, readSome); err != nil {
 			return nil, err
@@ -71,9 +75,7 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 		peers = describePeers(peers, read, now)
 		addPeerClasses(peers, read, p.firewall)
 	}
-	slices.SortFunc(peers, func(a, b api.Peer) int {
-		return cmp.Or(units.CompareNames(a.Name, b.Name), a.Addrs[0].Compare(b.Addrs[0]))
-	})
+	slices.SortFunc(peers, func(a, b api.Peer) int { return comparePeers(a.Name, a.Addrs, b.Name, b.Addrs) })
 
 	s := &api.Status{Peers: peers, Pending: []api.Pending{}, Drops: map[string]uint64{}, Counters: map[string]uint64{}, Tables: map[string]int{}}
 	wall := time.Now()
@@ -116,6 +118,10 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 	}
 	s.Health = doctor.Problems(s)
 	return s, nil
+}
+
+func comparePeers(name string, addrs []netip.Addr, otherName string, otherAddrs []netip.Addr) int {
+	return cmp.Or(units.CompareNames(name, otherName), addrs[0].Compare(otherAddrs[0]))
 }
 
 func (b *backend) describeHost(peers []api.Peer, pending []api.Pending, now mono.Time, wall time.Time) api.Host {

@@ -291,6 +291,10 @@ var troubles = []struct {
 		return slices.ContainsFunc(p.Lanes, func(l api.Lane) bool { return l.State == api.LaneDown })
 	}},
 	{laneLoss, "A path has lost 5%% or more of the packets to or from %s.", func(h api.Host, p api.Peer) bool {
+		loses := func(l api.Lane) bool { return max(l.Loss, l.RxLoss) > 0 }
+		if max(p.TxLoss, p.RxLoss) == 0 && !loses(p.Base) && !slices.ContainsFunc(p.Lanes, loses) { // as for most of a hub's thousands
+			return false
+		}
 		out, in := sending(h, p), receiving(h, p)
 		return max(out.pathLoss(), out.lastingLoss(), in.pathLoss(), in.lastingLoss()) >= heavyLoss
 	}},

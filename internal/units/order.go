@@ -26,7 +26,10 @@ func CompareNames(a, b string) int {
 
 // nextPart splits off a run of digits, or else one byte.
 func nextPart(s string) (part, rest string) {
-	n := min(len(s), max(1, len(s)-len(strings.TrimLeft(s, "0123456789"))))
+	n := min(len(s), 1)
+	for isDigits(s) && isDigits(s[n:]) {
+		n++
+	}
 	return s[:n], s[n:]
 }
 
