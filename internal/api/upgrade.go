@@ -9,7 +9,7 @@ import (
 )
 
 // upgradeWait outlasts the daemon's own limits on a new process.
-const upgradeWait = 30 * time.Second
+const upgradeWait = 45 * time.Second
 
 // Upgrade reports on a handover. One that failed is an Error.
 type Upgrade struct {

@@ -33,8 +33,9 @@ const (
 	// readyTimeout passes while the old process carries the traffic, and stepTimeout while nobody does.
 	readyTimeout = 20 * time.Second
 	stepTimeout  = 2 * time.Second
-	// perConn adds to stepTimeout for each of the firewall's flows that is passed.
+	// perConn adds to stepTimeout for each of the firewall's flows that is passed, and perPeer for each peer.
 	perConn = 5 * time.Microsecond
+	perPeer = 100 * time.Microsecond
 )
 
 // FleetSource says where a program finds what the host has had from its fleet.
@@ -115,7 +116,7 @@ func Start(ctx context.Context, command []string, setup handover.Setup) (*Succes
 // Transfer hands over the sessions, and waits until the successor carries the traffic. After an
 // error the successor is dead, and state is Spent if it may have used them.
 func (s *Successor) Transfer(state *handover.Saving) error {
-	limit := stepTimeout + time.Duration(len(state.Conntrack))*perConn
+	limit := stepTimeout + time.Duration(len(state.Conntrack))*perConn + time.Duration(state.NumPeers())*perPeer
 	if state.DNS != nil {
 		s.line.outgoing = append(s.line.outgoing, state.DNS.FD)
 	}
