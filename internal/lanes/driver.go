@@ -224,6 +224,9 @@ func (k *driver) receive(e plane.Event, now mono.Time) mono.Time {
 		k.heardHello(msg, e.From)
 	case *wire.Probe:
 		k.reporter.heardProbe(msg, e, now)
+		if onlyShowsPath := msg.ID == 0 && msg.Report == nil && !msg.Urgent; onlyShowsPath && k.idleDue != 0 && len(k.paths.Pairs) == 1 {
+			return mono.Never // every peer of a hub sends a few, which matter only to a later search
+		}
 	case *wire.Report:
 		k.paths.Inbound = e.From
 		if k.delay.heard(msg, &k.greeting.peer, now); k.nextTick != mono.Never {
