@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"time"
 
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
@@ -27,6 +28,8 @@ const (
 	// jobsPerWorker keeps a worker fed while its results wait their turn.
 	jobsPerWorker = 64
 	maxJobs       = 512
+	// sharedWakeups is the time between those of control.shared.
+	sharedWakeups = mono.Time(4 * time.Millisecond)
 )
 
 var errStopping = errors.New("the daemon is shutting down")
@@ -156,6 +159,14 @@ func (c *control) serve(m machine, which class, limit int) {
 	for range min(len(queue), limit) {
 		m.Handle(c.inbox.release(<-queue), mono.Now())
 	}
+}
+
+// shared returns when to wake another goroutine for something that is due. That costs as much as to install a tunnel, so while this one is behind, many share a time.
+func (c *control) shared(due mono.Time) mono.Time {
+	if !c.inbox.behind.Load() {
+		return due
+	}
+	return due - due%sharedWakeups + sharedWakeups
 }
 
 // ring wakes run to look at its deadline.

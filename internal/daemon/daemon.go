@@ -112,6 +112,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		OwnIO:     p.control.outbox,
 		Notify:    p.notify,
 		Alarm:     edge.planeAlarm.ringBy,
+		OwnAlarm:  func(at mono.Time) { edge.planeAlarm.ringBy(p.control.shared(at)) },
 
 		NoECN:       !cfg.Listen.ECN,
 		DSCP:        cfg.Listen.DSCP.Fixed,
@@ -211,7 +212,9 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 				p.tables.Check(mono.Now())
 				p.edge.ports.DiscardPunches()
 				p.fitMemory()
-				if trim.due(readRuntime("/gc/heap/allocs:bytes"), readRuntime("/gc/heap/live:bytes")) {
+				live := readRuntime("/gc/heap/live:bytes")
+				fitCollector(live)
+				if trim.due(readRuntime("/gc/heap/allocs:bytes"), live) {
 					p.plane.ReleaseKeys()
 					go debug.FreeOSMemory() // which an upgrade must not wait for
 				}

@@ -50,6 +50,8 @@ const (
 	// needed, to be answered there. copyBuckets is so many that different messages seldom count as copies.
 	copyShare   = 4
 	copyBuckets = 16384
+	// With so many of a kind waiting, the control goroutine is about to be behind.
+	rush = 256
 )
 
 // inbox carries events from the data path's threads to the control goroutine.
@@ -109,7 +111,7 @@ func (in *inbox) post(e plane.Event) bool {
 		return false
 	}
 	switch {
-	case !in.behind.Load():
+	case !in.behind.Load() && len(in.queues[c]) < rush:
 	case e.Kind == plane.EventHandshake && e.Header.Counter == 1:
 		return in.enqueue(in.unroutedCalls, e)
 	case e.Kind == plane.EventUnknownIndex:

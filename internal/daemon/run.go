@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -20,9 +19,6 @@ import (
 	"laneway/internal/pump"
 	"laneway/internal/upgrade"
 )
-
-// gcPercent trades collections for memory, which costs little: moving packets makes no garbage.
-const gcPercent = 50
 
 // ErrDataPath marks a failure of a daemon that had started.
 var ErrDataPath = errors.New("the data path failed")
@@ -59,7 +55,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	signal.Ignore(syscall.SIGPIPE) // or the tunnels would end with the log's reader
 	lines := logging.NewQueue(opts.Log)
 	defer lines.Flush()
-	debug.SetGCPercent(gcPercent)
+	releaseCollector()
 	pump.ReserveThreads()
 	defer d.close()
 

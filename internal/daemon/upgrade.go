@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -274,11 +273,6 @@ func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce)
 		}
 	}, nil
 }
-
-// holdCollector keeps garbage collection out of the pause. It waits for any that is under way, so it must come before that.
-func holdCollector() { debug.SetGCPercent(-1) }
-
-func releaseCollector() { debug.SetGCPercent(gcPercent) }
 
 // warmHeap leaves so many bytes of the heap free, with their page faults already taken.
 func warmHeap(bytes int) {

@@ -35,16 +35,31 @@ type lifecycle struct {
 	trusted func(t *hostmap.Tunnel, now mono.Time) bool
 }
 
-// install adds a tunnel that receives, but that nothing is sent on yet.
-func (r *lifecycle) install(res handshake.Result, path plane.Path, now mono.Time) (*hostmap.Tunnel, error) {
-	spec := plane.TunnelSpec{
+// agreement is a handshake's result, with all of its tunnel that depends on nothing else.
+type agreement struct {
+	handshake.Result
+	spec plane.TunnelSpec
+}
+
+// agree may be called from any goroutine.
+func agree(p *plane.Plane, res handshake.Result) *agreement {
+	a := &agreement{res, plane.TunnelSpec{
 		LocalIndex: res.LocalIndex, RemoteIndex: res.PeerIndex, Send: res.Keys.Send, Recv: res.Keys.Recv,
-		Initiator: res.Initiator, Addrs: res.Peer.Addrs, Peer: firewall.PeerOf(res.Peer), Path: r.firstPath(res.Peer.Addrs[0], res.Offer != nil, path, now),
-	}
+		Initiator: res.Initiator, Addrs: res.Peer.Addrs, Peer: firewall.PeerOf(res.Peer),
+	}}
 	// An offer that we cannot read leaves a tunnel like Nebula's.
 	if offer, err := wire.ParseOffer(res.Offer); res.Offer != nil && err == nil {
-		spec.Offer = offer
+		a.spec.Offer = offer
 	}
+	a.spec.Keys = p.KeysFor(&a.spec)
+	a.spec.Keys.Expand()
+	return a
+}
+
+// install adds a tunnel that receives, but that nothing is sent on yet.
+func (r *lifecycle) install(res *agreement, path plane.Path, now mono.Time) (*hostmap.Tunnel, error) {
+	spec := res.spec
+	spec.Path = r.firstPath(res.Peer.Addrs[0], res.Offer != nil, path, now)
 	pt, err := r.Plane.AddTunnel(spec, now)
 	if err != nil {
 		return nil, fmt.Errorf("adding the tunnel: %w", err)

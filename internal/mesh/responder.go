@@ -151,12 +151,16 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 	host, entropy := r.Self.Handshakes, r.Self.Entropy
 	r.gate.Stranger(source, func() func(mono.Time) {
 		res, reply, err := host.Answer(hello, params, entropy)
+		var agreed *agreement
+		if err == nil {
+			agreed = agree(r.Plane, res)
+		}
 		return func(now mono.Time) {
 			if r.queued[from.Addr] == a {
 				delete(r.queued, from.Addr)
 			}
 			if err == nil {
-				err = r.open(a, res, reply, now)
+				err = r.open(a, agreed, reply, now)
 			}
 			if err != nil {
 				delete(r.answers, digest)
@@ -169,7 +173,7 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 	})
 }
 
-func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono.Time) error {
+func (r *responder) open(a *answer, res *agreement, reply []byte, now mono.Time) error {
 	// The trust may have been reloaded while the job waited.
 	if err := r.Self.Identity.Recheck(res.Peer, r.Self.Wall()); err != nil {
 		return err
@@ -267,8 +271,8 @@ func (r *responder) shed(from plane.Path, body []byte, now mono.Time) {
 	if r.Out.Count.Shed++; !r.gate.CanBook(now) || !r.maySayLater(from) {
 		return
 	}
-	if hello, err := r.Self.Handshakes.Peek(body); err == nil && hello.Marked {
-		r.Out.RetryAfter(from, hello.Index, r.gate.Book(hello.Index, now), now)
+	if index, marked := r.Self.Handshakes.Marked(body); marked {
+		r.Out.RetryAfter(from, index, r.gate.Book(index, now), now)
 	}
 }
 

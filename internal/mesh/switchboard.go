@@ -81,7 +81,7 @@ func (s *switchboard) AfterCloses(t *hostmap.Tunnel, target netip.Addr, request 
 // To the lifecycle.
 
 func (s *switchboard) Install(res handshake.Result, path plane.Path, now mono.Time) (*hostmap.Tunnel, error) {
-	return s.lifecycle.install(res, path, now)
+	return s.lifecycle.install(agree(s.plane, res), path, now)
 }
 
 func (s *switchboard) Accept(t *hostmap.Tunnel, now mono.Time) {

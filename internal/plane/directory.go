@@ -130,7 +130,7 @@ func (p *Plane) SetPrimary(t *Tunnel, now mono.Time) {
 	}
 	promote := func() {
 		if p.peers.promote(t) {
-			p.cfg.Alarm(now)
+			p.cfg.OwnAlarm(now)
 		}
 	}
 	if old := t.peer.primary.Load(); old != nil && old != t && !old.Laneway() {

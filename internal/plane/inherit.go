@@ -16,6 +16,7 @@ import (
 	"laneway/internal/offload"
 	"laneway/internal/order"
 	"laneway/internal/packet"
+	"laneway/internal/seal"
 	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
@@ -341,7 +342,7 @@ func (p *Plane) InheritTunnel(s *handover.Session, addrs []netip.Addr, filter *f
 	t.nebula.cameBefore, t.nebula.lostBefore = t.Gaps()
 	if s.Offer != nil {
 		t.offer, t.base.send, t.base.recv = offer, s.Lanes[0].Send, s.Lanes[0].Recv
-		t.prepareLanes(now)
+		t.prepareLanes(seal.ControlKey(p.cfg.Cipher, s.Send, &p.keys), now)
 		if err := t.inheritLanes(s, ports, now); err != nil {
 			p.RemoveTunnel(t)
 			return nil, err

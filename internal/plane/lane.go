@@ -182,7 +182,7 @@ func (l *Lane) newKey(source func() seal.Secret) seal.Key {
 }
 
 func (l *Lane) newLeg(leg uint16, path Path) *sender {
-	s := newSender(l, seal.LegSecret(&l.send, leg), 0, wire.MaxSequence)
+	s := newSender(l, l.newKey(seal.LegSecret(&l.send, leg)), 0, wire.MaxSequence)
 	s.leg, s.path = leg, path
 	return s
 }

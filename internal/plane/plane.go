@@ -103,6 +103,8 @@ type Config struct {
 	Notify func(Event) bool
 	// Alarm asks for a call of Expire no later than the given time.
 	Alarm func(mono.Time)
+	// OwnAlarm, if set, takes its place in SetPrimary.
+	OwnAlarm func(mono.Time)
 }
 
 // Plane is one host's data path.
@@ -149,6 +151,9 @@ type Plane struct {
 // New returns a Plane with no tunnels.
 func New(cfg Config) *Plane {
 	cfg.Receivers = max(1, cfg.Receivers)
+	if cfg.OwnAlarm == nil {
+		cfg.OwnAlarm = cfg.Alarm
+	}
 	p := &Plane{cfg: cfg}
 	p.guard, p.frameGuard = order.NewGuard(cfg.Alarm, &p.Overflows), order.NewGuard(cfg.Alarm, &p.Overflows)
 	p.routes.Store(cfg.Routes)

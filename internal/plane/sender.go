@@ -39,8 +39,8 @@ type sender struct {
 	recent recent.Leg
 }
 
-func newSender(l *Lane, s func() seal.Secret, first, limit uint64) *sender {
-	snd := &sender{lane: l, key: l.newKey(s), limit: limit}
+func newSender(l *Lane, key seal.Key, first, limit uint64) *sender {
+	snd := &sender{lane: l, key: key, limit: limit}
 	snd.line.Start(first)
 	snd.next.Store(first)
 	snd.drain.Store(uint32(wire.WaitFor(usualDrain)))

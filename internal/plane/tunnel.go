@@ -42,6 +42,13 @@ type TunnelSpec struct {
 	Path  Path
 	// Offer is the one that the initiator received or the responder sent, if any.
 	Offer *wire.Offer
+	// Keys, if not nil, is what KeysFor has returned.
+	Keys *seal.TunnelKeys
+}
+
+// KeysFor may be called from any goroutine.
+func (p *Plane) KeysFor(spec *TunnelSpec) *seal.TunnelKeys {
+	return seal.NewTunnelKeys(p.cfg.Cipher, spec.Send, spec.Recv, spec.Offer != nil, &p.keys)
 }
 
 // Tunnel is a base tunnel with its lanes.
@@ -125,6 +132,9 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	if !p.IndexFree(spec.LocalIndex) {
 		return nil, index.ErrInUse
 	}
+	if spec.Keys == nil {
+		spec.Keys = p.KeysFor(&spec)
+	}
 	p.added++
 	t := &Tunnel{
 		plane: p, peer: p.join(spec.Addrs[0]), serial: p.added, addrs: slices.Clone(spec.Addrs),
@@ -140,14 +150,14 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 		t.rank.TakenUp(now)
 	}
 	t.base = &Lane{tunnel: t, local: spec.LocalIndex, remote: spec.RemoteIndex}
-	t.nebula.tx = newSender(t.base, func() seal.Secret { return t.nebula.send }, wire.FirstCounter, nebulaLimit)
+	t.nebula.tx = newSender(t.base, spec.Keys.Nebula, wire.FirstCounter, nebulaLimit)
 	t.nebula.rx = newReceiver(t.base, func() seal.Secret { return t.nebula.recv })
 	t.nebula.rx.sequence.Start(wire.FirstCounter, 0, now)
 	t.nebula.rx.window.Start(wire.FirstCounter)
 	if spec.Offer != nil {
-		t.base.send, t.base.recv = seal.BaseLaneSecret(p.cfg.Cipher, t.nebula.send), seal.BaseLaneSecret(p.cfg.Cipher, t.nebula.recv)
+		t.base.send, t.base.recv = spec.Keys.BaseSend, spec.Keys.BaseRecv
 		t.base.Steer(spec.Path, 0)
-		t.prepareLanes(now)
+		t.prepareLanes(spec.Keys.Control, now)
 	}
 	if err := p.install(t, now); err != nil {
 		return nil, err
@@ -158,8 +168,8 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	return t, nil
 }
 
-func (t *Tunnel) prepareLanes(now mono.Time) {
-	t.control.tx = newSender(t.base, func() seal.Secret { return seal.ControlSecret(t.plane.cfg.Cipher, t.nebula.send) }, 0, nebulaLimit)
+func (t *Tunnel) prepareLanes(control seal.Key, now mono.Time) {
+	t.control.tx = newSender(t.base, control, 0, nebulaLimit)
 	t.control.rx = newReceiver(t.base, func() seal.Secret { return seal.ControlSecret(t.plane.cfg.Cipher, t.nebula.recv) })
 	if !t.initiator {
 		t.epoch = t.plane.epochs.get(t.offer.Epoch)

@@ -58,8 +58,7 @@ type answer struct {
 // Foresee asks the kernel what an answer to a datagram will need to know, to spare the Set's own goroutine that. It may be called from any.
 func (s *Set) Foresee(from underlay.Path) {
 	if s.judges(from) {
-		s.ask(s.choiceQuery(from.Addr))
-		s.ask(Query{To: from.Addr, Source: from.Local})
+		s.egress(from.Local, from.Addr)
 	}
 }
 

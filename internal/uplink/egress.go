@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"sync"
 )
 
 // egress is what the routing table allows from one of our addresses to one destination.
@@ -41,14 +42,30 @@ func forbidden(format string, args ...any) egress {
 	return egress{cost: Gone, why: fmt.Sprintf(format, args...)}
 }
 
+// egresses is those that a Set has found.
+type egresses struct {
+	mu    sync.Mutex
+	known map[ends]*egress
+	// last is shared by the next, if that is the same. Most of a server's peers have one.
+	last *egress
+}
+
+// egress may be called from any goroutine.
 func (s *Set) egress(source netip.Addr, to netip.AddrPort) egress {
-	return *remember(s.egresses, ends{source, to}, func() *egress {
-		// Most of a server's peers have the same.
-		if e := s.findEgress(source, to); !reflect.DeepEqual(&e, s.lastEgress) {
-			s.lastEgress = &e
-		}
-		return s.lastEgress
-	})
+	all, key := &s.egresses, ends{source, to}
+	all.mu.Lock()
+	known, last := all.known[key], all.last
+	all.mu.Unlock()
+	if known != nil {
+		return *known
+	}
+	if found := s.findEgress(source, to); !reflect.DeepEqual(&found, last) {
+		last = &found
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.last = last
+	return *remember(all.known, key, func() *egress { return last })
 }
 
 type ends struct {

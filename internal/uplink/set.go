@@ -29,8 +29,7 @@ type Set struct {
 	host netip.Addr
 	// several says that more than one interface has an address, and unnumbered that some card or veth has none.
 	several, unnumbered bool
-	egresses            map[ends]*egress
-	lastEgress          *egress
+	egresses            egresses
 	otherPorts          map[Query]netip.AddrPort
 	answers             answers
 }
@@ -39,7 +38,7 @@ type Set struct {
 func New(interfaces []Interface, router Router, cfg *config.Config, host netip.Addr) *Set {
 	s := &Set{
 		interfaces: interfaces, links: judge(interfaces, cfg, host), preferred: cfg.PreferredRanges, router: router, rules: router.Rules(), host: host.WithZone(""),
-		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, egresses: map[ends]*egress{}, otherPorts: map[Query]netip.AddrPort{},
+		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, egresses: egresses{known: map[ends]*egress{}}, otherPorts: map[Query]netip.AddrPort{},
 		answers: answers{byQuery: map[Query]*group{}, latest: map[groupKey]*group{}},
 	}
 	addressed := 0
