@@ -79,6 +79,9 @@ func tokenFor(h *store.Host) string {
 		return fmt.Sprintf(" --%s '%s'", name, strings.ReplaceAll(strings.Join(values, ","), "'", `'\''`))
 	}
 	grants := flag("groups", h.Current.Groups...) + flag("unsafe-networks", routed...)
+	if until := h.Until(); !until.IsZero() {
+		grants += flag("until", until.UTC().Format(time.RFC3339))
+	}
 	if h.Ephemeral() { // whose name is not free until its certificate has expired
 		return "laneway fleet token --ephemeral" + grants
 	}

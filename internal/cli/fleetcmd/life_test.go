@@ -96,6 +96,15 @@ func TestAGuestEnds(t *testing.T) {
 	check(t, guest.syncOnce())
 }
 
+func TestARevokedGuestIsOfferedATokenThatEnds(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.lighthouse()
+	until := time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
+	r.newHost().join(r.token("--until", until), "--name", "guest")
+	wantText(t, r.run("revoke", "guest"), "fleet token --name 'guest' --until '"+until+"'")
+}
+
 func (h *host) syncOnce() error {
 	ctx, now := h.rig.t.Context(), h.current.Load()
 	client := now.state.NewClient(now.cfg)
