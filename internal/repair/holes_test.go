@@ -49,3 +49,20 @@ func (l *link) arriveAll() {
 		l.arrive(l.flights.first().seq, l.seq)
 	}
 }
+
+// Only the first of a run of retransmissions is a Retry. To lose another would cost TCP a timeout.
+func TestWhatFillsAHoleIsNotDroppedToSlowTCP(t *testing.T) {
+	const first, size, packets = 100_000, 1200, 20
+	l := newLink()
+	l.Trains.Host = &l.host
+	l.Trains.Follow(1e6, 4200, true, 0)
+	l.SetCrowded(true, l.now)
+	s := l.stream(1, 0, 0)
+	s.Push(record(first, size), l.now)
+	for i := range packets {
+		s.Push(record(first-(packets-i)*size, size), l.now)
+	}
+	if took := l.trickle(s, first-size); took < 2*deepWait || l.counts.Dropped > 0 {
+		t.Errorf("they waited %v, and %d were dropped", took, l.counts.Dropped)
+	}
+}

@@ -343,7 +343,7 @@ func (s *Stream) dequeue(sub *subflow, now mono.Time) {
 	switch rtt, _ := w.RTT(); {
 	case now < s.fedUntil:
 	case sub.Leg.pacing == byTrains:
-		signal = !r.Retry && s.tooDeep(waited, rtt, now)
+		signal = !r.Retry && !r.fills && s.tooDeep(waited, rtt, now)
 		drop = signal && r.ecn == packet.NotECT && !sub.Leg.outlasts(s)
 	default:
 		signal = !r.Retry && now >= s.regrouped && s.queue.Signals(w, waited, len(r.bytes), s.waitingBytes, now)
