@@ -18,7 +18,7 @@ By default it is one trunk of 8 x 100 Mbit/s at 20 ms, with queues of 20 ms and 
 | drop, resent | What that trunk dropped, and what TCP sent again |
 | calls | Their time beyond the round trip |
 | stalls | Jobs in which a connection waited 3 s for a byte |
-| control, sends, moves | Control datagrams a second, and the filers' GSO batches and changes of path |
+| control, sends, moves, lanes | Control datagrams a second, and the filers' GSO batches, changes of path and new lanes |
 
 These are seeds 701 to 703 of a3211c77, on which nothing was tuned. Times are those of the last job, over the limit. The two [last corrections](#wrong-guesses) came afterwards.
 

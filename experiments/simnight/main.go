@@ -128,7 +128,7 @@ func (o *options) run(out io.Writer) error {
 }
 
 const heading = `                    times the limit   used  queue  drop resent  calls, ms stalls un-  un-   rivals  control  filers'
-phase   seed limit  half   90%  last     %     ms     %      %   p50  p99        done even  Mbit/s  a second  sends moves`
+phase   seed limit  half   90%  last     %     ms     %      %   p50  p99        done even  Mbit/s  a second  sends moves lanes`
 
 func (o *options) report(out io.Writer, outcomes [][]night.Outcome) {
 	fmt.Fprintln(out, heading)
@@ -140,9 +140,9 @@ func (o *options) report(out io.Writer, outcomes [][]night.Outcome) {
 			}
 			r := run[phase]
 			over := func(d time.Duration) float64 { return d.Seconds() / r.Limit.Seconds() }
-			fmt.Fprintf(out, "%-7s %4d %5.1f %5.2f %5.2f %5.2f %5.1f %6.1f %5.1f %6.1f %5.0f %4.0f %6d %4d %4.2f %7.0f %9.0f %6d %5d\n",
+			fmt.Fprintf(out, "%-7s %4d %5.1f %5.2f %5.2f %5.2f %5.1f %6.1f %5.1f %6.1f %5.0f %4.0f %6d %4d %4.2f %7.0f %9.0f %6d %5d %5d\n",
 				r.Phase, o.night.Seed+uint64(i), r.Limit.Seconds(), over(r.Half), over(r.Most), over(r.Last), 100*r.Used, ms(r.Queue), 100*r.Dropped, 100*r.Resent,
-				ms(r.Call), ms(r.SlowCall), r.Stalls, r.Unfinished, r.Unevenness, r.RivalRate/1e6, r.Messages, r.Sends, r.Moves)
+				ms(r.Call), ms(r.SlowCall), r.Stalls, r.Unfinished, r.Unevenness, r.RivalRate/1e6, r.Messages, r.Sends, r.Moves, r.Lanes)
 			if g := o.night.Guests; g.Artist || g.Rush {
 				fmt.Fprintf(out, "        the artist loses %.2f%%, and its slowest 1%% wait %.1f ms; the rush gets %.1f Mbit/s\n", 100*r.ArtistLoss, ms(r.ArtistWait), r.RushRate/1e6)
 			}

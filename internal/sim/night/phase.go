@@ -46,8 +46,8 @@ type Outcome struct {
 
 	// Messages counts the control datagrams a second on all trunks.
 	Messages float64
-	// Sends counts the filers' GSO batches, and Moves their lanes' changes of path.
-	Sends, Moves int
+	// Sends counts the filers' GSO batches, and Moves their lanes' changes of path. Lanes counts those that they opened.
+	Sends, Moves, Lanes int
 
 	GuestOutcome
 }
@@ -55,8 +55,8 @@ type Outcome struct {
 // totals are running counts.
 type totals struct {
 	// carried and dropped are bytes, on one trunk.
-	carried, dropped       int
-	messages, sends, moves int
+	carried, dropped              int
+	messages, sends, moves, lanes int
 }
 
 func (f *farm) count(busiest *trunk) (c totals) {
@@ -70,7 +70,7 @@ func (f *farm) count(busiest *trunk) (c totals) {
 	for _, h := range f.filers {
 		if c.sends += h.Sends; h.Running() {
 			stats := h.Stats().Lanes
-			c.moves += int(stats.Searches + stats.Failovers)
+			c.moves, c.lanes = c.moves+int(stats.Searches+stats.Failovers), c.lanes+int(stats.Handshakes)
 		}
 	}
 	return c
@@ -246,5 +246,5 @@ func (p *phase) sumUp() {
 	dropped := float64(last.dropped - p.first.dropped)
 	p.Resent, p.Dropped = float64(resent)/float64(max(sent, 1)), dropped/(dropped+float64(last.carried-p.first.carried))
 	p.Messages = float64(last.messages-p.first.messages) / p.Last.Seconds()
-	p.Sends, p.Moves = last.sends-p.first.sends, last.moves-p.first.moves
+	p.Sends, p.Moves, p.Lanes = last.sends-p.first.sends, last.moves-p.first.moves, last.lanes-p.first.lanes
 }
