@@ -108,3 +108,11 @@ That is 2.7% ± 1.9, or 1.2% without the machine's first pair. Traces of both bu
 | The cipher, and chores | 7 |
 
 **The target of 40% is missed.** The trial that halved a ping's cost had one peer, and began with no nap. A hub has had one of 0.5 ms since, and wakes 2,000 times a second. Five pings then come by five sockets and five queues, so they share no system call.
+
+A nap of 1 ms among hundreds of peers (`experiments/cpu/long-nap.patch`) gave 74, 79, 90, 74 and 74% of a core, in turn with 78, 67, 90, 91 and 69. The hub is busy for so much of each nap's period that its reads had hardly more in them.
+What might still pay is to arm no source again while one worker serves all: there are 1.6 calls of `epoll_ctl` for each ping.
+
+## A start
+
+A start took 33 ms of CPU among 60 daemons, under `perf`. Collections and their sweeping were over a third, and loading the steering program 8%. Opening lanes was under 1% of a phase.
+There were four collections, as the least heap is 2 MB at our `GOGC` of 50. With 300 until the parts are assembled, twelve starts of one daemon took a median of 34 ms against 41, in turn, and kept no more memory.
