@@ -115,4 +115,5 @@ What might still pay is to arm no source again while one worker serves all: ther
 ## A start
 
 A start took 33 ms of CPU among 60 daemons, under `perf`. Collections and their sweeping were over a third, and loading the steering program 8%. Opening lanes was under 1% of a phase.
-There were four collections, as the least heap is 2 MB at our `GOGC` of 50. With 300 until the parts are assembled, twelve starts of one daemon took a median of 34 ms against 41, in turn, and kept no more memory.
+There were four collections, as the least heap is 2 MB at our `GOGC` of 50. It now stays at Go's 100 until the parts are assembled: twelve starts of one daemon took a median of 36 ms against 41, in turn, with overlapping ranges.
+With 300 they took 34, but a large config could then outgrow a memory limit that has not yet been read.

@@ -55,7 +55,6 @@ func Run(ctx context.Context, opts Options) (err error) {
 	signal.Ignore(syscall.SIGPIPE) // or the tunnels would end with the log's reader
 	lines := logging.NewQueue(opts.Log)
 	defer lines.Flush()
-	releaseCollector()
 	pump.ReserveThreads()
 	defer d.close()
 
@@ -98,6 +97,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	if err := checkSpareFiles(); err != nil {
 		return err
 	}
+	releaseCollector() // no sooner, as under our percentage a start would collect its first few megabytes four times
 	if old == nil {
 		p.closeLostTunnels()
 		p.dns.Recall(d.edge.state, mono.Now())
