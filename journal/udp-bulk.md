@@ -59,6 +59,10 @@ So a heavy UDP flow on such a lane begins a stream, whatever it carries. The win
 | In turn with that, with the window | 160, 160, 160 | 4, 12, 7 | p99 24, 31, 26 ms |
 
 The real runs had four cores of a busy VM, at raised priority, with no time stolen. The UDP flow itself got 19 to 23 Mbit/s, against 22, and none out of order.
+**That sign was not safe after all.** A steady 4 Mbit/s in the night's crowd then lost 74 to 81%, as it was dealt one host's share. Beside 24 CUBIC transfers on each of two paths of 10 Mbit/s it lost 62 to 90% in the simulation, as its window yielded to them.
+So the rule now holds only outside a crowd, and while another of the tunnel's lanes carries a transfer with no queue and little loss. The simulated results above are unchanged by that.
+Beside those 24 it now loses 25%, exactly as with the rule off. With no tunnel it loses 8 to 10%, and that older gap was not traced.
+
 Flows of datagrams under 1,200 bytes still get no window. The stream lasts as long as the flow is heavy, even if it slows to fit its path.
 
 ## What QUIC still loses

@@ -56,7 +56,7 @@ func (f *failover) check(l *lane, now mono.Time) {
 		return sameQueue && l.loss() < min(4*other.loss(), path.FairLoss+maxCrowdLoss)
 	}
 	// A flow with no window would overrun any other path too. Its lane is not excused for that, as a faulty path can look the same.
-	if l.dropped && l.loss() > tolerance && p.RTT.Queued() {
+	if l.dropped && l.loss() > tolerance && f.queuesAlone(l, now) {
 		l.SetOverrun(now.Add(slowInterval))
 	}
 	mishap := now < f.demand.crowdedUntil && l.lostATrainOrTwo()
@@ -87,6 +87,15 @@ func (f *failover) check(l *lane, now mono.Time) {
 		f.probe(p, wire.Probe{}, 0, now)
 		p.Sent(now.Add(f.delay.allowed()))
 	}
+}
+
+// queuesAlone reports whether l's path has a queue that may be of its own making. Where others fill every path, a window
+// would only have a real-time flow yield to them, and lose far more.
+func (f *failover) queuesAlone(l *lane, now mono.Time) bool {
+	calm := func(other *lane) bool {
+		return other.working(now) && !other.path.RTT.Queued() && other.load.Bulk > 0 && other.loss() < path.FairLoss
+	}
+	return l.path.RTT.Queued() && now >= f.demand.crowdedUntil && slices.ContainsFunc(f.lanes, calm)
 }
 
 // manage has the path.Manager keep every lane on a path that works, and returns when it is next due.

@@ -48,3 +48,14 @@ func TestBBRIsNotHeldUpByRepairs(t *testing.T) {
 		t.Errorf("%.0f%% of what no tunnel gets", 100*through/bare)
 	}
 }
+
+func TestARealTimeFlowDoesNotYieldToOthersOnFullPaths(t *testing.T) {
+	t.Parallel()
+	paths := edited(equal(2, 10, 10*ms, 20*ms), func(_ int, p *Path) { p.Rivals = 24 })
+	s := &Scenario{Paths: paths, Streams: 1, StreamRate: 4 * mbit / streamBits, From: 3 * second, End: 8 * second}
+	for seed := range uint64(3) {
+		if loss := s.Run(Laneway, 1+seed, nil).Loss; loss > 0.4 { // at a TCP's share it would lose 90%
+			t.Errorf("seed %d: it loses %.0f%%", 1+seed, 100*loss)
+		}
+	}
+}
