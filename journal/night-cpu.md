@@ -32,7 +32,7 @@ The first column was the machine's first night, which is always the dearest. Oth
 For a render host the same rows come to 2.4 and 1.8. The prototype's 0.7 to 1.0 and 2 to 3 were taken in an earlier rig, which ran the hosts' receiving on its fabric's cores. This one charges it to whichever daemon it interrupts.
 
 So the cost goes by events, and not by bytes. A render host has a train about every 30 ms and cold caches each time, so a train of 20 kB costs it about 700 µs, of which the cipher is 15.
-These counts are of 100 real hosts on four cores, with the full night's train length and report interval.
+These counts are of 100 real hosts on four cores, with the full night's train length and a longer report interval than so few would have.
 
 | For each train | Scenes | Frames |
 |---|---|---|
@@ -63,6 +63,8 @@ Those gains are of 96 render hosts that ran different builds in one night, and t
 | 5587df1c, two other seeds, on another such VM | 2.11, 1.97 | 2.53, 2.43 | 4.11, 3.84 | 4.78, 4.60 |
 
 **Both targets are missed.** Render hosts gained about a tenth, and the filer nothing. The second row also has that day's other changes.
+
+One pair is no slower. On four shared cores, with six seeds in turn, `unshaped8` gave 16.0 Gbit/s (13.0 to 17.8) against e3a2b90a's 14.6 (11.7 to 16.4), and `single` 13.7 (11.8 to 15.3) against 10.8 (9.7 to 12.1).
 
 ## What lost
 
