@@ -9,6 +9,6 @@ The reader is a model that wrote none of the code. It answered from `docs/archit
 | A device | A package like `netstack` with a `pump.Device`, picked by `daemon`, and a key in `config/settings.go` | Right |
 
 The page now has a row for each. It also lacked `recent`, `webproxy`, most of `fleet`, the first window and one quirk, and gave 22 kB for trains that reach 62.
-Its files, packages and quirks were compared with the code, and the constants of trains and trunks. The sections on threads, paths, failure and load were checked only for the names of states.
+Its files, packages and quirks were compared with the code, and most of its figures with the constants. The diagrams of states were checked only for their names.
 
 `plane` had 9,641 lines outside its tests, where the aim is 9,500. `Tunnel` had 68 methods.
