@@ -72,6 +72,7 @@ func command() *cobra.Command {
 	f.DurationVar(&n.Outage.After, "dead-after", 3*time.Second, "when they die")
 	f.DurationVar(&n.Freeze, "freeze", 0, "each host stops for about this long at a time, a sixth of the time")
 	f.DurationVar(&n.Wait, "wait", 0, "each render host's daemon waits about this long for a core, over and over")
+	f.DurationVar(&n.Stagger, "stagger", 0, "jobs begin up to so far apart")
 	f.DurationVar(&n.Skew, "skew", 0, "the last path is this much longer than the first, each way")
 	f.Float64Var(&n.SiteCap, "cap", 0, "each site's hosts share a cap of this share of each trunk, which the limit ignores")
 	f.BoolVar(&n.Guests.Artist, "artist", false, "an artist exchanges 4 Mbit/s of UDP with the first filer")

@@ -49,6 +49,8 @@ type Night struct {
 	Freeze time.Duration
 	// Wait, if set, is how long a render host's daemon waits for a core at a time, which it then has for a tenth as long.
 	Wait time.Duration
+	// Stagger is how much further apart jobs begin, as on real hosts that wait for cores.
+	Stagger time.Duration
 	// Skew is how much longer a trunk's last path is than its first, each way.
 	Skew time.Duration
 

@@ -105,7 +105,7 @@ func (f *farm) runPhase(name plan.Phase, first bool) Outcome {
 	for _, planned := range jobs {
 		j := &job{Job: planned}
 		p.jobs = append(p.jobs, j)
-		f.soon(startSpan, func() { f.begin(j) })
+		f.soon(startSpan+f.Stagger, func() { f.begin(j) })
 	}
 	p.startRush()
 	p.watch()
