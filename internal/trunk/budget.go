@@ -32,6 +32,10 @@ const (
 	hurry, mostGrowth, mostCut = 0.03, 0.4, 0.3
 	// A start that ends within hastyLags has met the crowd's own first flights. It is repeated if emptyIdle of trains then meet no queue.
 	hastyLags, emptyIdle = 2, 0.75
+	// Grants that go unused are raised by no more than 1 over leastYield, as they may all be used at once.
+	leastYield = 0.7
+	// The count of busy hosts falls by hostsFall in a lag. After a pause they all seem to have finished.
+	hostsFall = 0.3
 	// A budget that is not used grows to no more than headroom times what arrives.
 	headroom = 1.6
 	// A loss of overflowing shows that some queue is full, and one of traceLoss that it may be.
@@ -85,6 +89,8 @@ type budget struct {
 
 	// gentle says that interactive packets share the paths.
 	gentle bool
+	// allowed is the most that rate has lately been.
+	allowed float64
 	// yield is as in calibrate.
 	yield float64
 	// hosts and connections are smoothed from the load.
@@ -122,12 +128,15 @@ func (b *budget) step(l load, roundTrip time.Duration, by pacing, now mono.Time)
 	if !b.due(now) {
 		return
 	}
-	var delay float64
+	delay, most := 0.0, math.Inf(1)
 	if by == sendersPace {
 		delay = min(b.trainGap(), 0.2)
+	} else if b.state != starting { // acknowledgements come in a heap after a pause, but no more can arrive than has left
+		most = 1.05 * b.allowed * (1 - b.loss)
 	}
-	took := b.endStep(delay, b.train, now)
-	b.hosts = max(float64(l.busy), b.hosts+(float64(l.busy)-b.hosts)*b.part)
+	took := b.endStep(delay, most, b.train, now)
+	b.allowed = max(b.rate, b.allowed+(b.rate-b.allowed)*b.part)
+	b.hosts = max(float64(l.busy), b.hosts+(float64(l.busy)-b.hosts)*b.part*hostsFall)
 	b.connections += (float64(l.connections) - b.connections) * b.part
 	if by == sendersPace && float64(l.connections) < 1.05*b.connections { // newcomers have had no grant
 		b.calibrate()
@@ -149,7 +158,7 @@ func (b *budget) calibrate() {
 		return
 	}
 	sent := b.carried.quick / max(1-b.loss, 0.5)
-	b.yield = min(max(b.yield*math.Pow(min(max(sent/b.rate, 0.6), 1.5), b.part*0.25), 0.25), 4)
+	b.yield = min(max(b.yield*math.Pow(min(max(sent/b.rate, 0.6), 1.5), b.part*0.25), leastYield), 4)
 }
 
 // firstRate is a host's before anything is known.

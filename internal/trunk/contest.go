@@ -15,6 +15,8 @@ import (
 const (
 	// floorShare of what has been held is the floor. It must hold the rate up for patience seconds.
 	floorShare, patience = 0.93, 0.35
+	// While roomIdle of trains meet no queue, a long mean is that of a few paths or of hosts' pauses, and the floor is enough.
+	roomIdle = 0.27
 	// After a bout, keptShare of its rate counts as held, as short queues may not carry it all. After one that was won, wonShare does.
 	keptShare, wonShare = 0.88, 0.96
 	// A bout has ended too soon if delay alone then finds outgrown times as much.
@@ -34,7 +36,7 @@ const (
 	renoGain, leastGrowth, roomGrowth, mostBoutGrowth = 0.4, 1.6, 0.2, 0.5
 
 	// A TCP whose window is w segments loses about mathis over w squared (Mathis et al., 1997). Trains lose leastFairLoss more than it does.
-	mathis, leastFairLoss, mostFairLoss = 1.2, 0.02, 0.3
+	mathis, leastFairLoss, mostFairLoss = 0.7, 0.02, 0.3
 )
 
 // contest is a budget's floor and bouts.
@@ -82,7 +84,7 @@ func (b *budget) keepFloor(correction, took float64, now mono.Time) float64 {
 	if b.gentle {
 		floor = gentleFloor * b.held
 	}
-	if b.base <= floor && b.isLimit(now) {
+	if b.base <= floor && b.isLimit(now) && b.idle < roomIdle {
 		b.pinned += took
 	} else {
 		b.pinned = max(0, b.pinned-took)
@@ -112,7 +114,7 @@ func (b *budget) beginBout(target float64, now mono.Time) {
 // compete changes base during a bout, and returns the correction for the moment.
 func (b *budget) compete(target float64, now mono.Time) float64 {
 	c, usual := &b.carried, b.price(b.queue)
-	if b.paid = min(b.paid, max(target, usual)); usual < target/2 {
+	if b.paid = min(b.paid, max(target, usual)); usual < target/2 || usual < target && b.idle > 1.5*roomIdle {
 		b.had = max(b.had, c.quick)
 	}
 	gain, bid := c.mid/b.had/b.free, math.Inf(1)

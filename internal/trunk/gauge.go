@@ -16,6 +16,8 @@ const (
 	emptyQueue, unevenIdle = time.Millisecond, 0.2
 	// Up to mostUnread counts toward the round trip. Some hosts answer in time while others wait for a core, and theirs is the news that steers.
 	mostUnread = 10 * time.Millisecond
+	// longestMemory is the seconds for which a long queue shows that there is room for one.
+	longestMemory = 2
 	// leastStep is the shortest time whose samples are judged together, in seconds.
 	leastStep = 0.003
 	// Up to pathsOwnLoss may be lost in any pattern, and be no sign of congestion.
@@ -81,8 +83,8 @@ func (g *gauge) beginStep(now mono.Time) {
 	g.tally, g.sum, g.samples, g.empties, g.stepped = tally{}, 0, 0, 0, now
 }
 
-// endStep returns the step's length. Senders act on a change after a delay, and send trains of a length.
-func (g *gauge) endStep(delay float64, train int, now mono.Time) (took float64) {
+// endStep returns the step's length. Senders act on a change after a delay, and send trains of a length. What arrives is taken to be no more than most.
+func (g *gauge) endStep(delay, most float64, train int, now mono.Time) (took float64) {
 	took = now.Sub(g.stepped).Seconds()
 	g.gap += (min(took, 0.2) - g.gap) / 4
 	g.lag = g.trip + 2*max(g.gap, leastStep) + delay
@@ -91,7 +93,7 @@ func (g *gauge) endStep(delay float64, train int, now mono.Time) (took float64) 
 	mean := g.sum / float64(g.samples)
 	g.mean, g.latest, g.standing = mean, min(mean, g.mean+rise), min(mean, g.mean)
 	g.queue += (g.latest - g.queue) * 2 * g.part
-	g.longest = max(g.queue, g.longest*(1-g.part/4))
+	g.longest = max(g.queue, g.longest*math.Exp(-took/longestMemory))
 	empty := float64(g.empties) / float64(g.samples)
 	g.idle += (empty - g.idle) * g.part
 	g.uneven = empty > unevenIdle && mean > usualTarget/2
@@ -102,7 +104,7 @@ func (g *gauge) endStep(delay float64, train int, now mono.Time) (took float64) 
 
 	c, keep := &g.carried, math.Exp(-1.5*g.gap/g.lag)
 	c.bytes, c.time = c.bytes*keep+float64(g.tally.acked), c.time*keep+took
-	c.quick = c.bytes / c.time
+	c.quick = min(c.bytes/c.time, most)
 	c.mid += (c.quick - c.mid) * g.part / 1.5
 	c.slow += (c.quick - c.slow) * g.part / 4
 	g.beginStep(now)

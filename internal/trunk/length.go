@@ -47,7 +47,7 @@ func (b *budget) fitTrains(target float64, by pacing, now mono.Time) {
 		b.length *= math.Exp(0.02 * b.part)
 	case b.uneven || lossy && b.contested(now):
 		shortenTo(usual)
-	case !lossy && (unused || b.idle < unevenIdle/2):
+	case !lossy && (unused || b.idle < seldomIdle):
 		b.length *= math.Exp(0.1 * b.part)
 	}
 	b.length = min(max(b.length, shortestTrain), max(usual, wholeTrain), longestTrain)

@@ -1,0 +1,3 @@
+# A budget beside TCP: bouts
+
+## What is left
