@@ -138,13 +138,15 @@ func (c *Claim[T]) balance(share wire.Grant, s window.Sample, now mono.Time) flo
 	queue := (c.queue(s) + hidden).Seconds()
 	late := min(queue-share.Queue.Seconds(), max(0, c.late)+mostExcess)
 	c.late = late
+	cut := c.tally.truncated
 	if share.Contested { // to go by delay would leave the rivals their paths
+		cut = c.tally.lost
 		if late = idlePrice * share.Idle; queue < emptyQueue.Seconds() {
 			late -= idlePrice
 		}
 	}
 	sent := float64(c.tally.acked + c.tally.lost)
-	overflow := (float64(c.tally.truncated) - share.Overflow*sent) / max(float64(share.Train), sent)
+	overflow := (float64(cut) - share.Overflow*sent) / max(float64(share.Train), sent)
 	price := late + min(max(lossPrice*overflow, -mostExcess/2), mostLoss) + weightPull*math.Asinh(c.logWeight)
 
 	gap := min(now.Sub(c.heard), longestWait).Seconds()

@@ -23,11 +23,11 @@ const (
 	outgrown = 1.25
 
 	// A bout first bids stake times the price at which it began. Full queues alone may gain freeGain, or firstFreeGain while weights have yet to settle.
-	stake, freeGain, firstFreeGain = 2.3, 1.06, 1.25
+	stake, freeGain, firstFreeGain = 2.3, 1.06, 1.2
 	// Any further gain, to the power of worth, multiplies the sum of the bid and bidScale. A further gain of victory wins the bout.
 	worth, bidScale, victory = 4, 0.02, 1.1
-	// A bout lasts until it has paid nearBid of its bid for triedLags.
-	nearBid, triedLags = 0.7, 4
+	// A bout lasts until it has paid nearBid of its bid for triedLags, in which what arrives has not grown by progress.
+	nearBid, triedLags, progress = 0.7, 5, 1.04
 	// At overpaid times its bid, the rate is cut back in one step.
 	overpaid = 1.3
 	// It grows to no more than boutHeadroom times what arrives or is lost.
@@ -51,8 +51,8 @@ type contest struct {
 	// The bout that is under way, or else the last, ends at truce. The next such time is a multiple of period, which only a win makes longer than firstPeriod.
 	truce  mono.Time
 	period time.Duration
-	// had arrived at the price of paid when it began, and it may gain free for nothing. tried is the lags for which it has paid nearBid.
-	had, paid, free, tried float64
+	// had arrived at the price of paid when it began, and it may gain free for nothing. tried is the lags for which it has paid nearBid since mark arrived.
+	had, paid, free, tried, mark float64
 	// gaining says that it has gained more than that, or follows one that was won.
 	gaining bool
 }
@@ -108,7 +108,7 @@ func (b *budget) beginBout(target float64, now mono.Time) {
 	}
 	b.enter(competing, now)
 	b.had, b.paid = max(b.carried.mid, b.carried.quick), max(target, b.price(b.queue))
-	b.pinned, b.tried, b.truce = 0, 0, b.clock.next(b.period, now.Add(b.period/2))
+	b.pinned, b.tried, b.mark, b.truce = 0, 0, b.had, b.clock.next(b.period, now.Add(b.period/2))
 }
 
 // compete changes base during a bout, and returns the correction for the moment.
@@ -132,6 +132,9 @@ func (b *budget) compete(target float64, now mono.Time) float64 {
 
 	if b.unfairness() < 1 && b.base < floorShare*b.had { // another has bid more
 		b.base, b.paid = floorShare*b.had, max(b.paid, usual)
+	}
+	if b.gaining && c.mid > progress*b.mark {
+		b.mark, b.tried = c.mid, 0
 	}
 	if pressure > nearBid || !b.isLimit(now) {
 		b.tried += b.part

@@ -13,7 +13,7 @@ import (
 
 const (
 	// Each win doubles the time between truces. Others' traffic is taken to have gone after so long a peace.
-	firstPeriod, longestPeriod, peace = time.Second, 4 * time.Second, 2500 * time.Millisecond
+	firstPeriod, longestPeriod, peace = time.Second, 4 * time.Second, 5 * time.Second
 	// A landing takes landingTime seconds, or longer if it would hold back more than mostDrain of the rate.
 	landingTime, mostDrain = 0.13, 0.5
 	// If fewer than seldomIdle of trains meet no queue, one follows every drainGap seconds, and drains leastDrain seconds at least.

@@ -14,7 +14,7 @@ type Grant struct {
 	// Queue is the mean wait of the crowd's trains. Overflow is the share of their bytes that is cut off them, and Idle that of trains which do not wait.
 	Queue          time.Duration
 	Overflow, Idle float64
-	// Contested says that the crowd is competing with others' traffic, so that a long queue is no reason to leave a path.
+	// Contested says that the crowd is competing with others' traffic, so that a long queue is no reason to leave a path. Overflow then counts all loss.
 	Contested bool
 }
 
