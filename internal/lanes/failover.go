@@ -313,7 +313,11 @@ func (f *failover) leave(l *lane, to *path.Path, since, now mono.Time) {
 	// the oldest is stallDrain overdue, and in any case for longer the more its delay has varied.
 	l.AwaitUntil(l.unacked.oldest(l.settled, now).Add(min(from.RTT.Min, path.InitialRTT) + stallDrain))
 	f.migrate(l, to, string(fault), min(4*from.RTT.Variation, path.MaxAckDelay), now)
-	f.host.faultyPaths.found(now)
+	// A trunk's budget overflows queues while it competes. Such a path is sound, and the crowd must go on spreading over it.
+	overflowed := fault == path.Lossy && f.tunnel.Rationed(now) && from.RTT.Smoothed > from.RTT.Min+3*path.StandingQueue/2
+	if !overflowed {
+		f.host.faultyPaths.found(now)
+	}
 	if fault == path.Lossy {
 		f.host.lossyPaths.found(now)
 	}

@@ -49,6 +49,8 @@ func (b *budget) fitTrains(target float64, by pacing, now mono.Time) {
 		shortenTo(usual)
 	case !lossy && (unused || b.idle < seldomIdle):
 		b.length *= math.Exp(0.1 * b.part)
+	case b.queue > target/2 && b.idle < unevenIdle: // trains meet by chance, and paths idle now and then
+		b.length = max(b.length*math.Exp(-0.05*b.part), min(b.length, usual))
 	}
 	b.length = min(max(b.length, shortestTrain), max(usual, wholeTrain), longestTrain)
 }
