@@ -3,6 +3,25 @@
 **Problem.** With [budgets](trunks.md) a night still took 1.66 to 1.84 times its limit. Caches took 2.8 to 3.2, or 1.9 to 2.7 striped. Dozens of jobs stalled for 3 s, and the slowest calls took 0.8 s. The table had only sums.
 So `lanelab night --keep-logs` now saves a trace, which `experiments/night/digest.py` boils down. Figures marked *real* are of 900 daemons on a quiet 32-vCPU EPYC VM. *Starved* ones are of 150 daemons on four shared cores, where stalls are easy to catch.
 
+## Real daemons, before and after
+
+One run each, in turn, on fresh seeds, with at most 2% stolen. *After* has the first fix of the caches, the fix of the stalls, and the late first flight. It lacks the second fix of the caches and that of the Nebulas.
+
+| | Before (50921b12) | After |
+|---|---|---|
+| The default night: scenes; frames; caches, times the limit | 1.40; 1.39; 3.13 | 1.35; 1.30; 2.79 |
+| Its stalled jobs in scenes; frames | 139; 22 | 20; 2 |
+| Its calls' slowest 1% in scenes; frames, ms | 1,213; 818 | 497; 857 |
+| Striped frames, and then caches | 1.36; 2.18 | 1.36; 1.82 |
+| Dropped in those caches, % | 15.8 | 0.1 |
+| Striped scenes, and then caches | 1.31; 1.64 | 1.33; 1.36 |
+| Stalled jobs in those scenes | 30 | 1 |
+| TCP resends in scenes and frames, % | 0.5–0.6 | 2.3–3.5 |
+
+The jobs that still stall waited up to 5.9 s, most of them for the second filer. They were not captured. `experiments/night/stalls.py` prints the segments around such stalls.
+
+Before any of this, half on Nebula with a path dead took 1.32 in scenes, with 186 stalled jobs. A killed filer made scenes take 4.63, with a stall of 34 s.
+
 ## Caches
 
 **By default the phase cannot take under 2.4 times its limit.** Each flow keeps to one lane, and the largest file is 30% of a trunk's bytes on one path of eight. With headers that is 2.45, which the simulation reaches. The limit is fair only with `lanes.stripe`.
@@ -55,6 +74,10 @@ That was [our intake](bugs/tcp-stalls-with-nebula.md). Each had taken the crowd'
 To lift all limits once four tunnels had one made no clear difference beside that (1.33 for 1.36, with 49 Nebulas and queues of 40 ms), and was left out.
 
 **Nebulas are still outside the budget**, and get 2.4 times the others' rate in simulated scenes. Their pacer could take the trunk's share as its rate. But at 330 kB/s its queue is one burst, with calls and bulk in it together, so it would be a policer. It was not built.
+
+## Crowds with the last release
+
+`--stock 1 --nebula PATH` puts the render hosts on another Laneway. With 90 hosts on four overloaded cores, this build's filers served e3a2b90a's render hosts, the reverse, and a half-and-half crowd, in scenes and frames. Every byte was exact, the hosts had lanes, and at most 2 of 168 jobs stalled. The times there say nothing.
 
 ## What is learnt once for a crowd
 

@@ -2,6 +2,8 @@
 
 **A farm's night takes 1.62 to 1.67 times its limit, where e3a2b90a takes 1.78 or more.** The gain is in frames. The render hosts' shared cores are still nearly full, and caches wait for one path.
 
+[The night's tail](night-tail.md) has since traced the caches, the stalls and the slow calls.
+
 Every earlier headline was of one pair, on links that pass super-packets whole. `lanelab night` runs 900 real daemons on links that carry datagrams one by one. [The lab's page](../docs/lab.md#night) defines the job and each row.
 The limit is the busiest trunk's bytes over its rate, at 1,440 bytes of payload in 1,500. No disk is involved.
 

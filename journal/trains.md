@@ -108,7 +108,7 @@ What is left of a train is two threads' wake-ups in Go's poller, one wait, a wri
 
 **The wait for a third lossy report has a price.** On 6 seeds of 60, `TestBusyServersClientsLeaveFaultyPaths/lossy` finds a transfer still on a path that loses 30% after 3 s. In the two that were read, on an earlier build, it was repaired, and had stalled for under 0.3 s.
 We guess that the others have by then filled the sound paths, so that no spare proves better. With the second report it is 1 of 60 (`experiments/trains/second-lossy-report.patch`), and with no wait 0 of 24.
-[It costs something elsewhere](bugs/crowd-leaves-a-lossy-path-late.md). Its probes have not been counted, and it has not been run on real daemons.
+[That guess was wrong](bugs/crowd-leaves-a-lossy-path-late.md), and the wait stays.
 
 ## Pings beside 128 transfers
 

@@ -56,7 +56,7 @@ So no failover, however quick, can make this script pass every time: the load al
 The receiver can drop segments in the queue's place, and unlike the queue it can spare retries. That is TCP's usual signal, and nothing is made up or changed.
 
 `plane/intake.go` holds all of a Nebula's data to a rate, by dropping only a transfer's new, long segments. One that repeats, or follows 100 ms of silence, always passes. They count as `window_queue`.
-`compat/intake.go` sets that rate at 0.9 of what came, once the tunnel has filled a queue evenly for 0.75 s and lost 3% to it. It is cut again if a queue stands and 1.5% is lost, and otherwise rises.
+`compat/intake.go` sets that rate at 0.9 of what came, once the tunnel has filled a queue evenly for 0.75 s and lost 3% to it. [Ten of its own datagrams](../night-tail.md#nebulas-that-finished-last) must be in that queue. It is cut again if a queue stands and 1.5% is lost, and otherwise rises.
 If three cuts in a row do not help, the loss is someone else's, and the limit rests for 10 s or more. A tunnel with over 1,000 datagrams on their way has none.
 
 The script, with the variants side by side on four busy cores:
