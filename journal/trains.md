@@ -114,3 +114,7 @@ We guess that the others have by then filled the sound paths, so that no spare p
 
 They took 120 ms on a queue of 20. We guessed at a queue in the sender. The wait was in the receiver: a flow's tail went on being repeated after the flow had become a stream.
 Such a copy is late, which passes for reordering, so the base learnt to wait 100 ms at each gap. The marker now drops the tail. Nine pings in ten take under 21.6, 22.6 and 23.0 ms.
+
+**It can come back.** In 2 of 14 later runs on a busy VM, nine pings in ten took up to 117 to 121 ms again, and went on so for the rest of the run. The others had 21 to 52 ms.
+The one of the two whose counters were read had dropped 11 datagrams as `late`, where the others had 0 or 1. So something still comes late now and then, `Sequencer.Regret` raises the base's wait to 100 ms, and that is halved only after 30 s. What came late was not traced.
+A copy of a lost tail cannot be told from an overtaken original. A cure might let the wait fall when many gaps in a row have waited in vain.
