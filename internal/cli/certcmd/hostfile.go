@@ -16,6 +16,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/policy"
+	"laneway/internal/logging"
 	"laneway/internal/pki"
 )
 
@@ -74,7 +75,7 @@ func IndentPEM(pem string) string { return strings.ReplaceAll(strings.TrimSpace(
 func JoinedConfig(c cert.Certificate, key []byte, p *policy.Signed) ([]byte, error) {
 	inbound, _ := parseAllow(nil)
 	return hostFile{
-		Name: c.Name(), Network: c.Networks()[0], Inbound: inbound, Version1: c.Version() == cert.Version1, Shared: p.Rules,
+		Name: logging.Escape(c.Name()), Network: c.Networks()[0], Inbound: inbound, Version1: c.Version() == cert.Version1, Shared: p.Rules,
 		CA: p.CAs, Cert: pki.EncodeCerts(c), Key: string(cert.MarshalPrivateKeyToPEM(c.Curve(), key)),
 	}.render()
 }

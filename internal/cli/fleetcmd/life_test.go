@@ -105,6 +105,16 @@ func TestARevokedGuestIsOfferedATokenThatEnds(t *testing.T) {
 	wantText(t, r.run("revoke", "guest"), "fleet token --name 'guest' --until '"+until+"'")
 }
 
+// "nebula-cert" signs any name, and the configuration that a join writes has that in a comment.
+func TestANameDoesNotBecomePartOfASuccessorsConfiguration(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.lighthouse()
+	r.sign("--name", "odd\ncipher: chachapoly #", "--networks", "10.76.0.9/16", "--out-crt", r.file("odd.crt"), "--out-key", r.file("odd.key"))
+	successor := r.newHost().join(r.token("--replace", "10.76.0.9"))
+	wantText(t, read(t, successor.file(configFile)), `^# .*odd\\u000acipher`)
+}
+
 func (h *host) syncOnce() error {
 	ctx, now := h.rig.t.Context(), h.current.Load()
 	client := now.state.NewClient(now.cfg)
