@@ -22,3 +22,10 @@ A wrong byte, a clean end with bytes missing, or a connection still open 45 s af
 - The two resets without the switch were each seen by one end only, so the other had never accepted them. They were not traced.
 
 Not tried: IPv6, containers, a relay, a peer on e3a2b90a, a crowd, or little memory.
+
+## The outside scripts, on the same day's build
+
+`lanelab demo` and 13 of the 16 latest scripts passed. Two of the others give no `sslmode` for a PostgreSQL on another machine, which is now refused, and [the pings' failed once](../trains.md#pings-beside-128-transfers).
+
+`audit-chaos` ran on four fresh seeds, with the switch off. Two were clean. Seeds 20102 and 20104, each with a relayed Nebula and overlapping faults, stalled flows for 3 to 7.6 s, and so did e3a2b90a on both.
+On 20102 one of our two runs also ended with two tunnels from the relay to the Nebula, and the other had the known reordering toward a Nebula. e3a2b90a's one run had neither. Neither was traced.
