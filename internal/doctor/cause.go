@@ -22,8 +22,8 @@ const (
 	defaultTCPBuffer = 4 << 20
 	// A buffer under smallTCPBuffer holds only a few offloaded packets, which costs CPU as well.
 	smallTCPBuffer = 256 << 10
-	// earlyRTT is promise.MinRTT, in milliseconds.
-	earlyRTT = 3
+	// earlyRTT is promise.MinRTT, in milliseconds. From slowStartRTT a short file spends most of its time in slow start.
+	earlyRTT, slowStartRTT = 3, 10
 	// sshWindow is the most that OpenSSH keeps in flight on a channel (CHAN_SES_WINDOW_DEFAULT).
 	sshPort, sshWindow = 22, 2 << 20
 	// Loss accounts for a rate within a factor of lossMargin of what TCP's equations give.
@@ -84,7 +84,11 @@ func (d *direction) cause() (api.Finding, bool) {
 		return warn("ssh_window", "OpenSSH has no setting for it: copy without ssh, as with rsync://, NFS or SMB, since the tunnel is encrypted already, or run several copies",
 			"ssh's window of 2 MiB is too small for the round trip of %s. It holds each connection to about %s.", units.Millis(rtt), units.Rate(d.flows[0].Rate))
 	case windowed:
-		return warn("tcp_buffers", fmt.Sprintf(`on both hosts, set lanes.early_ack: true, or run: sysctl -w net.ipv4.tcp_wmem="4096 16384 %d" net.ipv4.tcp_rmem="4096 131072 %[1]d"`, max(16*limit, 64<<20)),
+		fix := "on both hosts: "
+		if d.suitsEarlyAck() {
+			fix = "on both hosts, set lanes.early_ack: true, or run: "
+		}
+		return warn("tcp_buffers", fix+fmt.Sprintf(`sysctl -w net.ipv4.tcp_wmem="4096 16384 %d" net.ipv4.tcp_rmem="4096 131072 %[1]d"`, max(16*limit, 64<<20)),
 			"TCP's buffers are too small for the round trip of %s. They hold each connection to about %s.", units.Millis(rtt), units.Rate(d.flows[0].Rate))
 	case full == 0:
 		return api.Finding{}, false
@@ -133,8 +137,19 @@ func (d *direction) unknown() api.Finding {
 	if d.steadyLoss > 0 {
 		loss = fmt.Sprintf(", nor does the loss of %s", percent(d.steadyLoss))
 	}
+	files := ""
+	if d.suitsEarlyAck() && !d.from.EarlyAck && d.rttMillis(d.flows[0]) >= slowStartRTT {
+		files = " If they copy short files, lanes.early_ack would spare each TCP's slow start."
+	}
 	return d.say("unlimited", api.OK, "", "the limit is not known. No path, link, CPU or TCP buffer is seen to account for the rate%s. "+
-		"Look at the programs at the ends and their disks, or try more connections.", loss)
+		"Look at the programs at the ends and their disks, or try more connections.%s", loss, files)
+}
+
+// suitsEarlyAck reports whether lanes.early_ack would apply to the busiest connection.
+func (d *direction) suitsEarlyAck() bool {
+	flow := d.flows[0]
+	peers := slices.Contains(d.peer.Addrs, flow.From.Addr()) || slices.Contains(d.peer.Addrs, flow.To.Addr())
+	return flow.Proto == "tcp" && d.peer.Software != api.Nebula && peers && d.rttMillis(flow) >= earlyRTT
 }
 
 func percent(share float64) string {
@@ -187,7 +202,7 @@ func (d *direction) windowBound() (rttMillis float64, limit int, ok bool) {
 	}
 	rttMillis = d.rttMillis(flow)
 	limit = min(cmp.Or(d.from.TCPSendBuffer, defaultTCPBuffer), cmp.Or(d.to.TCPReceiveBuffer, defaultTCPBuffer))
-	if d.from.EarlyAck && rttMillis >= earlyRTT { // the sender's buffer no longer counts, and the reader's only if its host holds nothing back
+	if d.from.EarlyAck && d.suitsEarlyAck() { // the sender's buffer no longer counts, and the reader's only if its host holds nothing back
 		if limit = cmp.Or(d.to.TCPReceiveBuffer, defaultTCPBuffer); d.to.EarlyAck {
 			limit = math.MaxInt
 		}

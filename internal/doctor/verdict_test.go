@@ -38,7 +38,7 @@ func (tr transfer) seenFrom(server bool) (api.Host, api.Peer, *api.Sample) {
 		p.Lanes = append(p.Lanes, lane)
 	}
 	for n := range tr.connections {
-		data := api.Flow{Connection: api.Connection{PeerAddr: p.Addrs[0], Proto: "tcp", Outbound: server}, Lane: 1 + n%4, Rate: tr.rate, PacketRate: tr.rate / 8 / 1300}
+		data := api.Flow{Connection: api.Connection{PeerAddr: p.Addrs[0], Proto: "tcp", Outbound: server, To: netip.AddrPortFrom(p.Addrs[0], 2049)}, Lane: 1 + n%4, Rate: tr.rate, PacketRate: tr.rate / 8 / 1300}
 		acks := data
 		acks.Outbound, acks.Lane, acks.Rate = !server, 0, 8*52*data.PacketRate
 		sample.Flows = append(sample.Flows, data, acks)
@@ -47,6 +47,25 @@ func (tr transfer) seenFrom(server bool) (api.Host, api.Peer, *api.Sample) {
 		tr.change(&p)
 	}
 	return h, p, sample
+}
+
+func TestVerdictSuggestsEarlyAckWhereThatWouldHelp(t *testing.T) {
+	far, early := api.Lane{RTTMillis: 80}, api.Condition{EarlyAck: true}
+	for name, c := range map[string]struct {
+		transfer
+		want bool
+	}{
+		"small buffers": {transfer{connections: 4, rate: 3e8, lane: far}, true},
+		"slow start":    {transfer{connections: 4, rate: 1e7, lane: far}, true},
+		"near":          {transfer{connections: 4, rate: 1e7, lane: api.Lane{RTTMillis: 1}}, false},
+		"already on":    {transfer{connections: 4, rate: 1e7, lane: far, server: early}, false},
+		"Nebula":        {transfer{connections: 4, rate: 3e8, lane: far, change: func(p *api.Peer) { p.Software = api.Nebula }}, false},
+		"forwarded":     {transfer{connections: 4, rate: 3e8, lane: far, change: func(p *api.Peer) { p.Addrs = append(p.Addrs[:0:0], p.Addrs[0].Next()) }}, false},
+	} {
+		if got := Verdict(c.seenFrom(true))[0]; strings.Contains(got.Message+got.Fix, "lanes.early_ack") != c.want {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
 }
 
 func TestVerdictNamesAShareOfATrunkOnlyIfThatIsUsed(t *testing.T) {

@@ -24,8 +24,9 @@ const (
 	leastDebt  = 8 << 20
 	debtRounds = 4
 	debtSlack  = 20 * time.Millisecond
-	// roomPoll is how often a stream with a backlog is asked for room.
-	roomPoll = time.Millisecond
+	// A stream with a backlog is asked for room after roomPoll, doubled up to maxDoublings times while it has less than leastRoom.
+	roomPoll, maxDoublings = time.Millisecond, 6
+	leastRoom              = 16 << 10
 	// quietTime is the longest that the local end hears nothing while the far one speaks. It gives up on a silent peer.
 	quietTime = 100 * time.Millisecond
 
@@ -54,6 +55,7 @@ type debt struct {
 	// queue is the stream of the latest data, or has none. That takes all below roomEdge, and has taken all below streamed.
 	queue              Way
 	roomEdge, streamed seq
+	doublings          int
 	// told is what the local end was last told, and when.
 	told   span
 	toldAt mono.Time
@@ -201,9 +203,11 @@ func (c *conn) noteTold(now mono.Time) {
 	d := &c.out
 	d.told.from, d.told.to = c.offer()
 	if d.toldAt = now; c.awaitsRoom() {
-		c.wakeBy(now.Add(roomPoll))
+		c.poll(now)
 	}
 }
+
+func (c *conn) poll(now mono.Time) { c.wakeBy(now.Add(roomPoll << c.out.doublings)) }
 
 func (c *conn) awaitsRoom() bool {
 	d := &c.out

@@ -106,6 +106,15 @@ func TestATransferGoesAtThePathsRateWhateverTheReadersWindow(t *testing.T) {
 	}
 }
 
+func TestASlowStreamIsKeptFedAndSeldomAsked(t *testing.T) {
+	w, sender, _ := plainWorld(t, 1<<20)
+	w.rate = 100
+	took := w.runUntil(time.Minute, w.closed)
+	if least := (1 << 20) / 100 * time.Millisecond; took > least*11/10 || sender.asked > int(took/(20*time.Millisecond)) {
+		t.Errorf("it took %v of %v, and was asked %d times", took, least, sender.asked)
+	}
+}
+
 func TestNothingIsPromisedOnAShortPathOrForAShortMessage(t *testing.T) {
 	for delay, size := range map[time.Duration]int{0: 1 << 20, 20 * time.Millisecond: heavyFrom - 1} {
 		w, sender, _ := plainWorld(t, size)

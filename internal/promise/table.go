@@ -58,10 +58,14 @@ func (w Way) room(now mono.Time) int {
 	}
 	w.Guard.Lock()
 	defer w.Guard.Unlock()
-	if bytes, ok := w.Queue.Room(now); ok {
+	switch bytes, ok := w.Queue.Room(now); {
+	case !ok:
+		return noStream
+	case bytes < leastRoom:
+		return 0
+	default:
 		return bytes
 	}
-	return noStream
 }
 
 // Options is what a Table needs of its host.

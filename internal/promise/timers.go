@@ -83,6 +83,11 @@ func (c *conn) expire(now mono.Time) bool {
 		c.remind(now)
 		return r.ask
 	}
+	if room == 0 {
+		d.doublings = min(d.doublings+1, maxDoublings)
+	} else {
+		d.doublings = max(d.doublings-1-room/maxUnstreamed, 0)
+	}
 	if c.owes() && d.next == next {
 		c.noteRoom(room)
 	}
@@ -96,8 +101,8 @@ func (c *conn) expire(now mono.Time) bool {
 		c.timeOut(now)
 	}
 	c.wakeBy(c.timeout())
-	if room != noStream && room < maxUnstreamed {
-		c.wakeBy(now.Add(roomPoll))
+	if room == 0 {
+		c.poll(now)
 	}
 	return r.ask || r.pending()
 }
@@ -110,7 +115,7 @@ func (c *conn) Read(buf []byte) (int, error) {
 	if c.room > 0 {
 		c.room = max(0, c.room-n)
 	} else if c.room == 0 {
-		c.wakeBy(c.expired.Add(roomPoll))
+		c.poll(c.expired)
 	}
 	return n, nil
 }

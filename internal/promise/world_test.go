@@ -40,6 +40,7 @@ type host struct {
 	yielded, waiting [][]byte
 	flying           []flight
 	backlog, tokens  int
+	asked            int // for room
 	// reads is what its program takes in a millisecond, from readsFrom on.
 	reads     int
 	readsFrom mono.Time
@@ -99,7 +100,10 @@ func (h *host) start() {
 	h.table.Switch(h.on)
 }
 
-func (h *host) Room(mono.Time) (int, bool) { return max(0, 10*h.rate-h.backlog), h.now >= h.plainUntil }
+func (h *host) Room(mono.Time) (int, bool) {
+	h.asked++
+	return max(0, 48<<10+10*h.rate-h.backlog), h.now >= h.plainUntil
+}
 
 func (h *host) send(raw []byte) {
 	way := Way{Streams: true}

@@ -8,8 +8,9 @@ import (
 
 const (
 	// A stream that is fed should have leastBacklog waiting, and what its legs send in backlogTime. That bridges a pause of whoever feeds it.
-	leastBacklog = 192 << 10
-	backlogTime  = 10 * time.Millisecond
+	// In a crowd there are many such streams, and two trains are enough.
+	leastBacklog, crowdBacklog = 192 << 10, 48 << 10
+	backlogTime                = 10 * time.Millisecond
 	// fedTime is how long after a call of Room it counts as fed.
 	fedTime = time.Second
 )
@@ -22,6 +23,10 @@ func (s *Stream) Room(now mono.Time) (bytes int, ok bool) {
 	for _, sub := range s.subflows {
 		rate += sub.Leg.Window.Capacity()
 	}
-	backlog := leastBacklog + int(min(rate*(backlogTime+s.maxLag).Seconds(), MaxBytes/16))
+	backlog := leastBacklog
+	if s.first().SendsTrains() {
+		backlog = crowdBacklog
+	}
+	backlog += int(min(rate*(backlogTime+s.maxLag).Seconds(), MaxBytes/16))
 	return max(0, backlog-s.waitingBytes), !s.Ended()
 }
