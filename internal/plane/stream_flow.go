@@ -144,7 +144,7 @@ func (w *writer) closeStream(f *flow, next *sender, now mono.Time) repair.Remain
 
 // way says how f's next packet leaves.
 func (f *flow) way(key *packet.Flow) promise.Way {
-	w := promise.Way{Streams: f.leg.takesStreams() && slices.Contains(f.tunnel.addrs, key.DstAddr())}
+	w := promise.Way{Streams: f.leg.takesStreams() && slices.Contains(f.tunnel.addrs, key.DstAddr()), Crowded: f.tunnel.peer.streams.crowded.Load()}
 	if f.stream != nil {
 		w.Queue, w.Guard = f.stream, &f.tunnel.peer.streams.mu
 	}

@@ -53,7 +53,7 @@ type conn struct {
 	table *Table
 	// flow is the direction that leaves this host.
 	flow packet.Flow
-	// fed is debt.promising, for those who have yet to take mu.
+	// fed says that it is promising or owes, for those who have yet to take mu.
 	fed atomic.Bool
 
 	// mu is held while a packet is written to the device, so that the kernel sees them in the order of the state below.

@@ -131,7 +131,7 @@ func (c *conn) take(s *segment, way Way, room int, now mono.Time) {
 		d.cwr = false
 		s.put(flagsAt, s.header[flagsAt]|cwr)
 	}
-	worthwhile := way.Streams && d.leastRTT >= MinRTT && c.table.promises() && !s.foreign && !s.has(urg)
+	worthwhile := way.Streams && !way.Crowded && d.leastRTT >= MinRTT && c.table.promises() && !s.foreign && !s.has(urg)
 	if worthwhile && !d.kept.add(s, d.promised) {
 		c.table.overflow()
 	}

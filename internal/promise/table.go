@@ -47,6 +47,8 @@ type Queue interface {
 type Way struct {
 	// Streams says that it is for a peer's own address, and that the peer takes streams.
 	Streams bool
+	// Crowded says that either host has a crowd. Its share of the trunk is then the limit, and not TCP.
+	Crowded bool
 	// Queue is nil unless it joins a stream. Guard is held around each call of it, and never under a connection's lock.
 	Queue Queue
 	Guard sync.Locker
@@ -225,7 +227,7 @@ func (t *Table) Leave(raw []byte, way Way, now mono.Time) bool {
 	}
 	defer c.mu.Unlock()
 	send := c.leave(&s, way, room, now)
-	c.fed.Store(c.out.promising)
+	c.fed.Store(c.out.promising || c.owes())
 	return send
 }
 

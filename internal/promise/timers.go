@@ -61,7 +61,7 @@ func (t *Table) Expire(now mono.Time, send func(*packet.Flow, Source)) mono.Time
 func (c *conn) expire(now mono.Time) bool {
 	c.mu.Lock()
 	way, next := c.out.queue, c.out.next
-	if !c.out.promising && !c.out.recovery.pending() { // TCP feeds the stream, and needs its signals
+	if !c.out.promising && !c.owes() { // TCP feeds the stream, and needs its signals
 		way = Way{}
 	}
 	c.mu.Unlock()
@@ -97,7 +97,9 @@ func (c *conn) expire(now mono.Time) bool {
 	if !c.owes() {
 		return false
 	}
-	if now >= c.timeout() {
+	if overdue := now >= c.timeout(); overdue && room == 0 { // what is missing may still wait in its stream
+		r.since, r.ask = now, true
+	} else if overdue {
 		c.timeOut(now)
 	}
 	c.wakeBy(c.timeout())

@@ -172,6 +172,9 @@ func (s *Stream) Futile(now mono.Time) bool {
 	if s.missedDeadline(now) {
 		return true
 	}
+	if now < s.fedUntil { // no TCP waits for these bytes, or could send them again
+		return s.Stalled(now) > Lifetime
+	}
 	if s.kept.len() == 0 || s.Stalled(now) <= 0 && !s.congested(now) {
 		return false
 	}
@@ -330,7 +333,7 @@ func (s *Stream) dequeue(sub *subflow, now mono.Time) {
 	r, w := s.waiting.pop(), &sub.Leg.Window
 	s.waitingBytes -= len(r.bytes)
 	s.holes.leave(&r, s.waiting.all())
-	if sub.Leg.pacing == byTrains && s.holes.blocks(&r, now) {
+	if sub.Leg.pacing == byTrains && now >= s.fedUntil && s.holes.blocks(&r, now) {
 		s.shed(r, now)
 		return
 	}
