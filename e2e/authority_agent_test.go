@@ -184,3 +184,16 @@ func TestTheAgentConfirmsNothingThatNebulaWouldRefuse(t *testing.T) {
 	pc.daemon.Kill()
 	pc.awaitProblem("nebula", "not running")
 }
+
+func TestTheAgentTakesNebulaThroughANewCA(t *testing.T) {
+	t.Parallel()
+	f := newManagedFleet(t, lab.Options{}, "--cert-version", "1")
+	old, latest := f.addDesk("old", "1.9.5"), f.addDesk("latest", binaries.Latest)
+	old.reach(latest.member)
+	f.awaitOnline(f.lighthouse)
+	wantAll(t, f.run("rotate-ca"), "from the new CA: 3.", "The old CA is retired")
+	late := f.add("late")
+	late.reach(old.member)
+	late.reach(latest.member)
+	old.reach(latest.member)
+}

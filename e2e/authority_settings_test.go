@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/protocol"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 )
@@ -17,12 +18,12 @@ import (
 const lastWithoutSettings = "e3a2b90a"
 
 // setSettings publishes the rules with another end, from their settings on. It returns all that the command says.
-func (f *managedFleet) setSettings(end string) (said string, ok bool) {
+func (f *managedFleet) setSettings(end string, flags ...string) (said string, ok bool) {
 	f.t.Helper()
 	head, _, _ := strings.Cut(f.run("policy"), "\nsettings:")
 	path := filepath.Join(f.lab.Dir, "rules.yml")
 	check(f.t, os.WriteFile(path, []byte(head+"\nsettings: "+end), 0o600))
-	out, err := f.try("policy", path)
+	out, err := f.try(append([]string{"policy", path}, flags...)...)
 	return fmt.Sprint(out, err), err == nil
 }
 
@@ -121,4 +122,19 @@ func TestAHostStartsWithoutSettingsThatWouldStopIt(t *testing.T) {
 		return h.Settings != nil && slices.Equal(h.Settings.NeedRestart, []string{"lanes.ports"}) && pc.status().Host.MTU == 1400
 	})
 	pc.awaitProblem("fleet_settings", patience)
+}
+
+func TestAHostTakesRefusedSettingsOnceItsOwnFilesSuit(t *testing.T) {
+	t.Parallel()
+	f := newManagedFleet(t, lab.Options{})
+	north := f.lighthouse
+	f.awaitOnline(north)
+	said, _ := f.setSettings("{tun: {mtu: 1400}, stats: {type: prometheus, path: /metrics}}", "--force")
+	wantAll(t, said, "Has refused the settings", "needs stats.listen", "1 host kept the earlier settings")
+	north.write("mine.yml", "stats: {listen: '127.0.0.1:9100'}")
+	_, err := north.api().Reload(t.Context())
+	check(t, err)
+	f.awaitRow(north, 2*patience, func(h admin.HostStatus) bool {
+		return h.Settings.State == protocol.SettingsApplied && north.status().Host.MTU == 1400
+	})
 }

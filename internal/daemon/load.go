@@ -138,9 +138,9 @@ func Test(path string, strict bool, out io.Writer) error {
 	}
 	if l.member != nil {
 		report += fmt.Sprintf("# The fleet's policy %d adds to this: see 'laneway fleet policy' at its authority.\n", l.member.state.Policy.Serial)
-		shared := l.member.state.Settings()
+		shared, outcome := l.member.state.Settings(), l.member.shared
 		for _, key := range shared.Keys() {
-			if !slices.Contains(l.member.shared.skipped.Own, key) {
+			if outcome.unfit == nil && !slices.Contains(slices.Concat(outcome.skipped.Own, outcome.skipped.Unknown), key) {
 				report += "# From the fleet: " + logging.Escape(key+": "+shared[key]) + "\n"
 			}
 		}

@@ -34,7 +34,7 @@ func BenchmarkFleet(b *testing.B) {
 				}
 				return nil
 			})
-			var inForce, confirmed, status time.Duration // the worst of each
+			var inForce, confirmed, status, settings, log time.Duration // the worst of each
 			for b.Loop() {
 				lost, began := hosts[0], time.Now()
 				hosts = hosts[1:]
@@ -48,8 +48,14 @@ func BenchmarkFleet(b *testing.B) {
 				began = time.Now()
 				r.run("status", "--json")
 				status = max(status, time.Since(began))
+				began = time.Now()
+				wantText(b, r.run("policy", r.withSettings(fmt.Sprintf("\nsettings: {tun: {mtu: %d}}", 1000+len(hosts)%400))), fmt.Sprintf("settings are in force on %d of", len(hosts)+1))
+				settings = max(settings, time.Since(began))
+				began = time.Now()
+				r.run("log")
+				log = max(log, time.Since(began))
 			}
-			for unit, d := range map[string]time.Duration{"s/crowd-of-joins": joining, "s/in-force": inForce, "s/confirmed": confirmed, "s/status": status} {
+			for unit, d := range map[string]time.Duration{"s/crowd-of-joins": joining, "s/in-force": inForce, "s/confirmed": confirmed, "s/status": status, "s/settings": settings, "s/log": log} {
 				b.ReportMetric(d.Seconds(), unit)
 			}
 		})

@@ -175,7 +175,7 @@ func (s *State) Keep(before *State) *State {
 	if before.tuning == nil {
 		return next.startingWithWanted()
 	}
-	return next.tuned(before.tuning)
+	return next.tuned(before.tuning.reread())
 }
 
 // IsStored reports whether the disk has this very state.

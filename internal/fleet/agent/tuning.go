@@ -36,6 +36,14 @@ func (t *tuning) rejects(s config.Shared) bool {
 // undone returns to the proven settings, and will try those that were in force again.
 func (t *tuning) undone() *tuning { return &tuning{InForce: t.Proven, Proven: t.Proven} }
 
+// reread is for a host that has read its own files again, which may now go with the settings that it has refused.
+func (t *tuning) reread() *tuning {
+	if t.Rejected != nil && t.Rejected.State == protocol.SettingsRefused {
+		return t.undone()
+	}
+	return t
+}
+
 // rejecting returns to the proven settings, and will not try s again.
 func (t *tuning) rejecting(s config.Shared, state protocol.SettingsState, why string) *tuning {
 	next := t.undone()
