@@ -30,7 +30,7 @@ The first design gave a gateway the route to its own LAN, through itself. It now
 
 ## The trial
 
-Settings come into force apart from the policy. Its blocklist and firewall rules apply at once, as before, and a goroutine of the agent then brings the settings into line. So no mistake in them can hold up a revocation, and undoing them undoes nothing else.
+Settings come into force apart from the policy. Its blocklist and firewall rules apply at once, as before, and a goroutine of the agent then brings the settings into line. So a host that refuses them still takes a revocation, and undoing them undoes nothing else.
 The authority does not hold the requests of a host on trial, so that it soon has the outcome. Such a host asks once a second, which is what a revocation may then wait.
 
 | Option | Against it |
@@ -53,6 +53,19 @@ That wait brought a worse bug, which the simulation showed in most runs under lo
 Each host now looks before it waits, and one that gets the policy late looks for 20 s, which outlasts any peer's trial.
 
 `lanes.ports` can stop a daemon from starting. It then starts with no settings, and the trial brings back those that need no restart.
+
+## Measured
+
+`BenchmarkFleet` has the authority, on SQLite, and every host's agent in one process, with no tunnels. These are the worst of three changes of the MTU, on a busy VM, until `fleet policy` has every host's outcome. None was undone.
+
+| Hosts | Cores | Seconds |
+|---|---|---|
+| 900 | 32, shared | 4.2 |
+| 4,000 | 32, shared | 9.7 |
+| 4,000 | 4 | 9.7 |
+
+The fixed waits are 2 to 3 s of that. Why 4,000 take as long on 32 cores was not traced. The process had too few files for 10,000, whose 20,000 new connections might outlast the trial's 10 s, and so have a sound change undone.
+So after these runs, an answer to a standing request that was sent since the change was made to count as the contact too.
 
 ## `--revert`
 

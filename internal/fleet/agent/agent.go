@@ -87,6 +87,9 @@ type Agent struct {
 	// notACopy says that the state directory has been looked at, and shows no sign of having been restored.
 	notACopy atomic.Bool
 
+	// lastAnswered is when the latest Sync that has succeeded was sent.
+	lastAnswered atomic.Pointer[time.Time]
+
 	// stray is the last policy from a peer that has not come into force, as one from another copy of the authority's database does not.
 	stray atomic.Pointer[policy.Signed]
 

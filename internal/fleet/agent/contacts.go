@@ -20,7 +20,7 @@ const (
 
 // contacts are the two ways by which a host can be told to go back to other settings.
 type contacts struct {
-	authority bool // by a new connection, on the underlay
+	authority bool // on the underlay
 	peer      bool // through a tunnel
 }
 
@@ -43,7 +43,10 @@ func (a *Agent) awaitContacts(ctx context.Context, wanted contacts, limit time.D
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	var both sync.WaitGroup
-	both.Go(func() { made.authority = wanted.authority && persist(ctx, a.authorityAnswers) })
+	began := time.Now()
+	both.Go(func() { // a whole fleet's new connections may be too many for it
+		made.authority = wanted.authority && (persist(ctx, a.authorityAnswers) || a.answeredSince(began))
+	})
 	both.Go(func() { made.peer = wanted.peer && persist(ctx, a.peerAnswers) })
 	both.Wait()
 	return made
@@ -82,6 +85,12 @@ func (a *Agent) authorityAnswers(ctx context.Context) bool {
 	_, err := client.Hello(ctx)
 	_, refused := errors.AsType[*protocol.Refusal](err)
 	return err == nil || refused
+}
+
+// answeredSince reports whether the authority has answered a Sync that was sent after some time.
+func (a *Agent) answeredSince(t time.Time) bool {
+	sent := a.lastAnswered.Load()
+	return sent != nil && sent.After(t)
 }
 
 func (a *Agent) peerAnswers(ctx context.Context) bool { return a.Daemon.AnyAnswers(ctx, a.witnesses()) }

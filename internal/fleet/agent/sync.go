@@ -158,7 +158,11 @@ func (s *session) request(ctx context.Context, wait bool) (*policy.Signed, *prot
 	if err := s.client.Identify(ctx, id.Curve(), id.PrivateKey()); err != nil {
 		return nil, nil, err
 	}
+	sent := time.Now()
 	update, err := s.witness.sync(ctx, s.client, state, r)
+	if err == nil {
+		s.lastAnswered.Store(&sent)
+	}
 	return state.Policy, update, err
 }
 

@@ -12,7 +12,7 @@ import (
 const maxWhy = 400
 
 // tuning is where a host stands with the settings in the shared rules. They come into force apart
-// from the rest of a policy, so that no mistake in them holds up a revocation.
+// from the rest of a policy, so that refusing or undoing them leaves a revocation in force.
 type tuning struct {
 	// InForce is on trial while it differs from Proven, under which the host is known to have kept in touch.
 	InForce config.Shared `json:"in_force,omitempty"`

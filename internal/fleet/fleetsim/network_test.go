@@ -125,7 +125,9 @@ func (p *process) sleep(d time.Duration) bool {
 
 // dial is a protocol.Network. It has no UDP, so nobody gets directions.
 func (p *process) dial(_ context.Context, kind, address string) (net.Conn, error) {
+	p.mu.Lock()
 	to := p.machines[netip.MustParseAddrPort(address).Addr()]
+	p.mu.Unlock()
 	if kind != "tcp" || to == nil || !p.sleep(p.delay()) {
 		return nil, syscall.ENETUNREACH
 	}

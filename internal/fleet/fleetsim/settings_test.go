@@ -15,10 +15,12 @@ import (
 	"laneway/internal/fleet/store"
 )
 
-// The model knows two settings: one takes a host's tunnels away, and one its new connections to the authority.
+// The model knows three settings. One takes a host's tunnels away, and one its way to the authority.
+// The third stands for an authority that is too busy for a new connection.
 const (
 	noLinks  = "{lanes: {links: {never: '*'}}}"
 	noRoute  = "{tun: {unsafe_routes: [{route: 0.0.0.0/0, via: 10.7.9.9}]}}"
+	crowded  = "{lanes: {give_way: true}}"
 	harmless = "{tun: {mtu: 1400}}"
 )
 
@@ -28,10 +30,28 @@ func (d *daemon) has(key string) bool {
 }
 
 func (d *daemon) dial(ctx context.Context, kind, address string) (net.Conn, error) {
-	if d.has("tun.unsafe_routes") {
-		return nil, errors.New("no route to host")
+	if d.has("tun.unsafe_routes") || d.has("lanes.give_way") {
+		return nil, errNoRoute
 	}
-	return d.process.dial(ctx, kind, address)
+	conn, err := d.process.dial(ctx, kind, address)
+	if err != nil {
+		return nil, err
+	}
+	return routed{conn, d}, nil
+}
+
+var errNoRoute = errors.New("no route to host")
+
+type routed struct {
+	net.Conn
+	from *daemon
+}
+
+func (r routed) Write(b []byte) (int, error) {
+	if r.from.has("tun.unsafe_routes") {
+		return 0, errNoRoute
+	}
+	return r.Conn.Write(b)
 }
 
 func (d *daemon) AnyAnswers(_ context.Context, peers []netip.Addr) bool {
@@ -110,16 +130,20 @@ func TestSettingsAreTried(t *testing.T) {
 			w.setSettings("{lanes: {count: 4}}")
 			w.mustReport(5*time.Second, protocol.SettingsApplied, "lanes.count")
 		},
-		"so are those that cut the authority off, and a revocation does not wait": func(w *world, a, _, _ *host) {
-			w.setSettings(noRoute)
-			w.awaitTrial(a, "tun.unsafe_routes")
+		"a revocation does not wait for a trial": func(w *world, a, _, _ *host) {
+			w.setSettings(noLinks)
+			w.awaitTrial(a, "lanes.links.never")
 			victim := w.servers[0]
 			victim.revoked = true
 			err := w.revoke(victim.daemon.cert())
 			time.Sleep(1500 * time.Millisecond) // a host on trial asks once a second
-			if err != nil || !a.daemon.has("tun.unsafe_routes") || !a.daemon.refuses(victim.daemon.cert()) {
+			if err != nil || !a.daemon.has("lanes.links.never") || !a.daemon.refuses(victim.daemon.cert()) {
 				w.fail("the revocation has not come during the trial: %v", err)
 			}
+		},
+		"those that cut the authority off are undone": func(w *world, a, _, _ *host) {
+			w.setSettings(noRoute)
+			w.awaitTrial(a, "tun.unsafe_routes")
 			time.Sleep(12 * time.Second)
 			if s := a.daemon.Settings(); s.State != protocol.SettingsUndone || s.Why != "it could not reach the authority" {
 				w.fail("the host says %+v", s)
@@ -129,6 +153,10 @@ func TestSettingsAreTried(t *testing.T) {
 			w.servers[0].stall(3 * time.Second)
 			w.setSettings(noLinks)
 			w.mustReport(30*time.Second, protocol.SettingsUndone)
+		},
+		"an authority that is too busy for a new connection still counts": func(w *world, _, _, _ *host) {
+			w.setSettings(crowded)
+			w.mustReport(20*time.Second, protocol.SettingsApplied, "lanes.give_way")
 		},
 		"a restart does not end a trial": func(w *world, a, _, _ *host) {
 			w.setSettings(noRoute)
