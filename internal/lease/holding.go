@@ -27,8 +27,10 @@ type holding struct {
 	// Until owns it has only the kept part.
 	owns mono.Time
 
-	// The last requests left at asked, and the next are due at due.
-	asked, due mono.Time
+	// The last requests left at asked, and the next are due at due, or at once if they were hurried since.
+	asked, due, hurried mono.Time
+	// late is by how much the last were.
+	late time.Duration
 	// waited is when packets were last found to have, and class the highest of theirs.
 	waited mono.Time
 	class  qos.Class
@@ -44,9 +46,14 @@ type account struct {
 	// The last grant that was taken came at heard, for a request that left at answered.
 	holds           stamp
 	heard, answered mono.Time
+	// lag is the longest that a renewal has lately taken, from when it was due until its answer.
+	lag time.Duration
 	// The host has all of this dealer's slice from whole, until an Absence after answered. whole is 0 before any answer.
 	whole mono.Time
 }
+
+// leeway returns by how much to lengthen a loan, so that the dealer can count on it until the next has come.
+func (a *account) leeway() time.Duration { return min(2*max(0, a.lag-usualTrip), longestLoan-loanTerm) }
 
 func (h *holding) setTerms(t terms, dealers []netip.Addr, now mono.Time) {
 	var accounts []*account
@@ -125,7 +132,7 @@ func (h *holding) busy(now mono.Time) bool { return h.waited != 0 && now.Sub(h.w
 
 func (h *holding) hurry(now mono.Time) {
 	if !h.busy(now) {
-		h.due = min(h.due, h.asked.Add(leastGap))
+		h.hurried, h.due = now, min(h.due, h.asked.Add(leastGap))
 	}
 }
 
@@ -150,8 +157,13 @@ func (h *holding) wants(now mono.Time) (rate float64, waits bool) {
 // ask sends each dealer a request. Those that have answered the last are lent equal parts of the share.
 func (h *holding) ask(send func(netip.Addr, request), now mono.Time) {
 	wants, waits := h.wants(now)
+	if h.asked != 0 {
+		h.late = now.Sub(max(h.due, h.hurried))
+	}
 	// On a long path an answer may take longer than a busy host's period.
-	answers := func(a *account) bool { return a.heard != 0 && (a.heard >= h.asked || now.Sub(a.heard) < idlePeriod) }
+	answers := func(a *account) bool {
+		return a.heard != 0 && (a.heard >= h.asked || now.Sub(a.heard) < idlePeriod+a.leeway())
+	}
 	var answering float64
 	for _, a := range h.accounts {
 		if a.loans = slices.DeleteFunc(a.loans, func(t term) bool { return t.until <= now }); answers(a) {
@@ -159,10 +171,14 @@ func (h *holding) ask(send func(netip.Addr, request), now mono.Time) {
 		}
 	}
 	spare, requests := h.owned(now, now.Add(longestLoan))-kept*h.share(), make([]request, len(h.accounts))
+	if !h.busy(now) { // a little traffic goes on the host's own share, and so needs no lease to come on time
+		own := min(wants*burstRoom, max(0, spare)/2)
+		spare, wants = spare-own, max(0, wants-own)
+	}
 	for i, a := range h.accounts {
 		r := request{Cap: h.id, Sent: now, Holds: a.holds, Wants: uint64(wants / max(1, answering)), Waits: waits, Class: h.class}
 		if free := spare - h.lent(now) + highest(a.loans, now); answers(a) && free > 0 {
-			until := now.Add(min(loanTerm+max(0, a.heard.Sub(a.answered)-usualTrip), longestLoan))
+			until := now.Add(loanTerm + a.leeway())
 			r.Lends, r.For = uint64(min(free, spare/answering)), until.Sub(a.heard)
 			a.loans = append(a.loans, term{float64(r.Lends), until})
 		}
@@ -187,6 +203,7 @@ func (h *holding) take(from netip.Addr, g grant, now mono.Time) {
 	if a.whole == 0 || now >= a.answered.Add(Absence) {
 		a.whole = now.Add(leaseTerm + margin)
 	}
+	a.lag = max(now.Sub(g.Sent)+h.late, time.Duration(lagFade*float64(a.lag)))
 	a.holds, a.heard, a.answered, a.lease = g.Made, now, g.Sent, term{float64(g.Rate), g.Sent.Add(leaseTerm)}
 }
 

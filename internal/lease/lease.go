@@ -25,8 +25,8 @@ const (
 	idlePeriod, busyPeriod = 400 * time.Millisecond, 200 * time.Millisecond
 	// A lease runs from when it was asked for. A loan outlasts the next idle request by more than that, and ends just before the third.
 	leaseTerm, loanTerm = 3 * busyPeriod, 3*idlePeriod - 20*time.Millisecond
-	// On a round trip of more than usualTrip a loan is that much longer, by up to an idlePeriod.
-	usualTrip, longestLoan = 100 * time.Millisecond, loanTerm + idlePeriod
+	// A loan is longer by twice the time beyond usualTrip that renewals have lately taken, up to longestLoan. That memory fades by lagFade with each.
+	usualTrip, longestLoan, lagFade = 60 * time.Millisecond, loanTerm + 3*idlePeriod, 0.95
 	// margin covers the drift between two hosts' clocks over a term, and absenceMargin over an absence.
 	margin, absenceMargin = 5 * time.Millisecond, 5 * time.Second
 	// After an Absence between a host and a dealer, the host has only the lasting part of that dealer's slice.

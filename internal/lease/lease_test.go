@@ -209,7 +209,7 @@ func TestNoFaultLiftsACap(t *testing.T) {
 
 func TestOneHostOrThreeHundredFillACapInTwoSeconds(t *testing.T) {
 	s := newSite(t, 1, 3, 300)
-	s.run(2500 * time.Millisecond)
+	s.run(longestLoan + time.Second)
 	s.hosts[0].hungry = true
 	s.run(2 * time.Second)
 	s.wantHungry(0.95, 1, "with one")
@@ -222,6 +222,22 @@ func TestOneHostOrThreeHundredFillACapInTwoSeconds(t *testing.T) {
 	s.run(2 * time.Second)
 	if s.wantHungry(0.95, 1, "with all"); s.hosts[0].allowed > 1.1*s.hosts[299].allowed {
 		t.Errorf("the first has %.0f, and the last %.0f", s.hosts[0].allowed, s.hosts[299].allowed)
+	}
+}
+
+// Hosts that wait for a core are as late.
+func TestLateRenewalsKeepACapFull(t *testing.T) {
+	s := newSite(t, 1, 2, 50)
+	s.jitter, s.hosts[0].hungry = 150*time.Millisecond, true
+	s.run(6 * time.Second)
+	var mean float64
+	for range 50 {
+		s.run(100 * time.Millisecond)
+		_, hungry := s.sums()
+		mean += hungry / 50
+	}
+	if t.Logf("%.0f%%", 100*mean); mean < 0.9 {
+		t.Errorf("the busy host may send %.0f%% of the cap", 100*mean)
 	}
 }
 
@@ -247,7 +263,7 @@ func TestTheSharesOfHostsThatAreOffComeBackAfterAnAbsence(t *testing.T) {
 	s.wantHungry(0.93, 1, "later")
 	s.hosts[3].side = 0
 	s.hosts[2].start()
-	s.run(3 * time.Second)
+	s.run(4 * time.Second)
 	s.wantHungry(0.95, 1, "once they are back")
 }
 

@@ -57,7 +57,7 @@ func (s scene) cappedSite(lighthouses, hosts int) *cappedSite {
 		return true
 	}
 	s.startAll()
-	s.run(3 * second)
+	s.run(4 * second)
 	return c
 }
 
