@@ -54,3 +54,40 @@ Two modelled TCPs, as strict as Linux, run through 3,000 seeded worlds with loss
 - The timeout followed a smoothed round trip, which includes a stopped reader's time. After a stop of 20 s each later loss waited 40. It now follows the least round trip.
 - The packet that draws the far end's acknowledgement after a crash claimed all that had been given to the local kernel, which may have dropped some. A FIN was acknowledged that had not arrived.
 - A far end that was heard but could not hear kept the connection from timing out.
+
+## What it gains
+
+A quiet 32-vCPU VM, CUBIC and default buffers, three seeds in turn.
+
+| | Off | On | Target |
+|---|---|---|---|
+| One connection at 40 ms, unshaped, Gbit/s | 0.67, 0.68, 0.68 | 8.9, 9.5, 9.9 | 4 |
+| 240 files, mean ms, with the [larger first window](first-window.md) | 207, 206, 204 | 146, 141, 144 | 150 |
+| One striped connection, 8 × 500 Mbit/s at 150 ms: the first half second at 80% ends after, s | | 4, 3.5, 5 | 3 |
+
+On four busy vCPUs the first was 0.7 and 5.6, and the files took 298 and 153 with the usual first window. With BBR, once, they were 0.57 and 4.9, and 208 and 148.
+On a LAN, where it promises nothing, one transfer and eight were within the noise of the switch off.
+
+**The striped case is missed**, and goes on swinging between 15 and 120% for some seconds. The guess was the limit on the debt, which follows the reader's rate a round trip late. With 250 MB allowed from the start it was no quicker, and lost up to 19% on a path where it had lost up to 8.
+The first 1.5 s carry under a tenth of the capacity, while the lanes open and each starts its own window. That was not traced further.
+
+## In a crowd
+
+At 900 hosts, with the switch on everywhere, scenes took 1.28, 1.22 and 1.33 times their limit, as without. But frames took 3.76, 2.72 and 2.52, against 1.38, 1.37 and 1.70, and up to 1,218 of 1,788 jobs stalled.
+With 150 hosts on four cores, the last hosts to finish had sent 60% of their promised bytes again, and their streams had dropped as much.
+
+Five guesses were tried in turn, and none moved that share below 45%: the rule that drops what keeps a retransmission waiting, a backlog sized by a window that does not pace trains, timeouts while the stream had a backlog, making no promises in a crowd, and giving a stream up for its age.
+Each could drop or repeat promised bytes, so all are kept. The cause was that a stream counted as fed for 1 s after it was asked for room, and a connection that only waits asks at its timeout, a little over 1 s. With 3 s, 29 kB of 15 MB went again, and frames took 3.06, against 2.98 with the switch off and 4.58 before.
+
+That is one run, and two runs of one binary there differed by 3.6 and 5.3. **It was not timed again at 900 hosts**, and making no promises in a crowd was not timed by itself.
+
+## In the chaos
+
+Three runs of 90 s with `--set lanes.early_ack=true --round-trip 20ms --hosts 5 --path-mbit 20 --real-clients`, before the changes for crowds. Of 2,468 transfers none had a wrong byte or ended cleanly short. 14 were reset, each by the kill of its sender's daemon.
+All three runs failed promise 4 in other ways: UDP on a flapping path and TCP stalls of up to 4.2 s, with Nebula, and once relayed UDP between Laneway hosts that lost 22% beside a path that reordered. No run without the switch was made beside them.
+
+## What is left
+
+- After the daemon stops promising, BBR remembers the local round trip for up to 10 s, and should crawl meanwhile. That was not measured.
+- The copy could share the stream's buffer.
+- A connection that is adopted, as after an upgrade, takes three round trips to begin.

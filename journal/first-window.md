@@ -45,4 +45,23 @@ The first build gave up to 256 peers a route. In the scenes of `lanelab night --
 | Frames | 3.28, 2.56 | 2.82, 2.58 |
 | Caches | 4.68, 4.23 | 4.07, 3.85 |
 
-A crowd is known only once it is busy, and its connections have their windows by then. So a host with more than 16 far peers, which may meet one, has no such routes. Render hosts keep theirs.
+A crowd is known only once it is busy, and its connections have their windows by then. So a host with more than 16 far peers, which may meet one, has no such routes. 
+Render hosts still had theirs. These are 900 hosts on a quiet 32-vCPU VM, three seeds in turn. The first run without was the machine's first, and slow in both phases.
+
+| | Without | With |
+|---|---|---|
+| Scenes, times the limit | 1.64, 1.21, 1.32 | 1.21, 1.19, 1.28 |
+| Frames | 1.81, 1.63, 1.24 | 1.38, 1.37, 1.70 |
+| Dropped on the trunk in frames, % | 1.1, 2.0, 1.4 | 8.1, 4.6, 4.9 |
+| Calls in frames, p99 ms | 1,225, 681, 685 | 1,043, 931, 983 |
+| Stalled jobs in frames, of 1,788 | 53, 3, 1 | 19, 13, 12 |
+
+The times are within the noise, and the drops are not. So a peer now loses its route once its tunnel has met a crowd, until the next tunnel. That was not timed at 900 hosts. A fleet's very first crowd of uploads still pays.
+
+## The result
+
+On the same VM `lanelab bench files240` took 271, 268 and 269 ms without the routes, and 207, 206 and 204 with them. The target was 220. On four busy vCPUs it was 240, against 300.
+
+On slow paths it still gains, at a cost. Over 8 × 5 Mbit/s, files of up to 1 MB took 556 and 546 ms, against 659 and 650. But the stream's own queue dropped about 1,100 segments, against 60. Those never crossed the path.
+
+Memory was not measured. The daemon keeps at most 256 addresses. A socket's send buffer may fill to about 1 MB at once, where it would have grown there in five round trips, and its limit is unchanged.

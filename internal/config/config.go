@@ -270,7 +270,7 @@ type Lanes struct {
 	// Stripe spreads each TCP transfer over all lanes while there are fewer transfers than paths, so one connection fills eight paths in place of one.
 	// It is off because a flow then no longer keeps to one lane, and it costs CPU. Turn it on at the sender where single connections are the limit. See journal/striping.md.
 	Stripe bool
-	// EarlyAck acknowledges a TCP transfer as the daemon reads it. On a long path one connection is then several times as fast with Linux's default buffers, and a short file takes half the time.
+	// EarlyAck acknowledges a TCP transfer as the daemon reads it. On a long path one connection is then several times as fast with Linux's default buffers, and short files take a third less time.
 	// It is off because a crash of the daemon then resets such connections, and TCP's own figures mislead. Turn it on at both ends where round trips exceed 10 ms. See journal/early-ack.md.
 	EarlyAck bool
 	GiveWay  bool // has no effect, as Windows keep the queues short without it
