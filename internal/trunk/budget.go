@@ -89,6 +89,8 @@ type budget struct {
 
 	// gentle says that interactive packets share the paths.
 	gentle bool
+	// emptyTrip is the trunk's round trip with no queue.
+	emptyTrip float64
 	// allowed is the most that rate has lately been.
 	allowed float64
 	// yield is as in calibrate.
@@ -110,7 +112,7 @@ func (b *budget) step(l load, roundTrip time.Duration, by pacing, now mono.Time)
 	if b.used == 0 || now.Sub(b.used) > linger+4*roundTrip {
 		*b = budget{gauge: gauge{trip: roundTrip.Seconds() + usualTarget, stepped: now}, calm: now, yield: 1, clock: b.clock, gentle: b.gentle}
 	}
-	b.used = now
+	b.used, b.emptyTrip = now, roundTrip.Seconds()
 	if b.state == unmeasured {
 		first := firstRate(roundTrip)
 		if b.gentle {

@@ -15,8 +15,10 @@ import (
 const (
 	// floorShare of what has been held is the floor. It must hold the rate up for patience seconds.
 	floorShare, patience = 0.93, 0.35
-	// While roomIdle of trains meet no queue, a long mean is that of a few paths or of hosts' pauses, and the floor is enough.
+	// While roomIdle of trains meet no queue, a mean of up to twice the target is that of a few paths or of hosts' pauses, and the floor is enough.
 	roomIdle = 0.27
+	// A deep queue that never drains passes for a leg's least delay. Round trips that are unseenQueue seconds too long still show it.
+	unseenQueue = 0.03
 	// After a bout, keptShare of its rate counts as held, as short queues may not carry it all. After one that was won, wonShare does.
 	keptShare, wonShare = 0.88, 0.96
 	// A bout has ended too soon if delay alone then finds outgrown times as much.
@@ -84,7 +86,7 @@ func (b *budget) keepFloor(correction, took float64, now mono.Time) float64 {
 	if b.gentle {
 		floor = gentleFloor * b.held
 	}
-	if b.base <= floor && b.isLimit(now) && b.idle < roomIdle {
+	if b.base <= floor && b.isLimit(now) && (b.idle < roomIdle || b.queue > 2*usualTarget) {
 		b.pinned += took
 	} else {
 		b.pinned = max(0, b.pinned-took)
@@ -114,7 +116,9 @@ func (b *budget) beginBout(target float64, now mono.Time) {
 // compete changes base during a bout, and returns the correction for the moment.
 func (b *budget) compete(target float64, now mono.Time) float64 {
 	c, usual := &b.carried, b.price(b.queue)
-	if b.paid = min(b.paid, max(target, usual)); usual < target/2 || usual < target && b.idle > 1.5*roomIdle {
+	b.paid = min(b.paid, max(target, usual))
+	roomy := usual < target/2 || usual < target && b.idle > 1.5*roomIdle
+	if roomy && b.trip < b.emptyTrip+unseenQueue {
 		b.had = max(b.had, c.quick)
 	}
 	gain, bid := c.mid/b.had/b.free, math.Inf(1)
