@@ -45,6 +45,8 @@ The three filers' jobs differ by a factor of 1.1 to 1.3. Nebulas' scenes get abo
 
 ### Where it is worse than before
 
+[Bouts](bouts.md) have since replaced the floor and pushes that this section and the designs beside TCP describe.
+
 **Beside long plain TCP transfers on the same trunk, a crowd gets less than its share, and less than it did before trains.** The same seeds:
 
 | | Scenes | Frames | The rivals' Mbit/s, of 800 |
