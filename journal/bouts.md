@@ -93,7 +93,7 @@ Alone with queues of 200 ms, the mean queue is now 10 ms in scenes and 31 in fra
 | Frames alone | 1.51, 1.28, 1.31 | 1.59, 1.28, 1.31 | 1.88–2.25 |
 | Their drops, % | 1.3–1.6 | **6.6, 5.5, 8.3** | 2.5–3.2 |
 
-The traces gave three causes for c4aad198's drops. Each was mended afterwards, in 631a88eb and the commits just before it, which these runs did not have.
+c4aad198 also gave uploads a first window of 64 KiB, which by itself raised frames' drops from 1–2% to 5–8% in other runs. 1307d076 takes it from a crowd's peers. The traces gave three more causes. Each was mended afterwards, in 631a88eb and the commits just before it, which these runs did not have.
 
 - **Acknowledgements come in a heap after a pause.** A trunk of 760 Mbit/s seemed to carry 1,500. Floors were then too high, and bouts followed. What arrives now counts as no more than what has left.
 - **Real uploads begin over two seconds.** The first dozen senders could not use their grants, so the hub raised those fourfold, just as the rest came. It now raises them by 1.4 at most. `simnight --stagger 2s --wait 50ms` plays that, and its drops fell from 3.6 to 2.0% in frames, and from 3.4 to 2.0 in scenes. On fresh seeds and the final build they were 3.0 and 5.2.

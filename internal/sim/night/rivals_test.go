@@ -33,3 +33,12 @@ func TestACrowdAndPlainTCPEachKeepMostOfTheirShare(t *testing.T) {
 		})
 	}
 }
+
+func TestABudgetAloneLeavesDeepQueuesShort(t *testing.T) {
+	t.Parallel()
+	n := crowd(2, plan.Scenes)
+	n.Queue = 200 * time.Millisecond
+	if o := run(t, n)[0]; o.Queue > 30*time.Millisecond || o.Used < 0.85 {
+		t.Errorf("%+v", o)
+	}
+}
