@@ -51,6 +51,19 @@ These are `simnight --artist --class bulk`, on two seeds. The wait is the 99th p
 - **A hub that stalls pays more.** With every host stopped for a sixth of the time, a gentle trunk is 61 to 66% used and a usual one 86 to 89%, as only a queue feeds the paths meanwhile. Hosts that read late keep their long trains, and add that lateness to the target.
 - Beyond its fifth, an interactive flow that cannot be a stream is dropped, while a crowd waits. Outside a crowd nothing knows the trunk's rate, so only a cap bounds it.
 
+## Real daemons
+
+`lanelab night --sites 2 --rtt 20ms --hosts 304 --guests bulk` on a 32-vCPU VM, at 1c68add8. The artist's wait is the rise of its 99th percentile. The rush is timed for 4 s from its SYN, and gets 89 to 92 Mbit/s alone. Each cell has scenes and then frames.
+
+| Classes | Stolen, % | Artist: lost, % | Wait, ms | Rush, Mbit/s | Trunk used, % | Times the limit |
+|---|---|---|---|---|---|---|
+| None | 17–49 | 0.17; 24 | 23; 1,876 | 1; 1 | 96; 97 | 1.19; 1.22 |
+| Yes, the same seed | 0–1 | 0.06; 0.12 | 21; 34 | 43; 59 | 95; 81 | 1.23; 1.50 |
+| Yes, another seed | 45–62 | 0.14; 2.95 | 147; 232 | 18; 19 | 72; 67 | 1.48; 1.89 |
+
+**The targets are missed:** 10 ms for the artist, and 75% for the rush, which got 47 and 64% in the one quiet run. The filer spent 25 to 35% more CPU. Nothing was traced.
+The 24% with no classes is probably the rule that made a stream of any UDP flow on a lossy lane, which gave it one host's share.
+
 ## Outside a crowd
 
 There each leg has a window, and one cannot take from another. One transfer joins three of the next lower class on one path, and by weight is due 84%. These are simulated, with three seeds each, between one pair and into one hub.

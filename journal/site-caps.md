@@ -59,6 +59,24 @@ Simulated, with real `plane` and CUBIC: a cap of 40 Mbit/s at 20 ms, 30 hosts an
 
 Neither was kept.
 
+## Real daemons
+
+**On hosts that are short of CPU, a cap is not filled, and one that is never reached is not free.** No run has exceeded a cap. Six hosts, in `e2e`, are dealt over 90% of one as a lighthouse is killed.
+
+These are `lanelab night --sites 2 --rtt 20ms` on a 32-vCPU VM, once each, at 1c68add8. Its neighbours took 27 to 61% of the time. A night with a cap also runs a fleet, and one without does not.
+
+| Hosts, phase | Cap, of the trunk | Of the cap: third second; fullest 5 s, % | Times the trunk's limit | CPU-s a Gbit: filer; render |
+|---|---|---|---|---|
+| 304, scenes | None | | 1.24 | 2.3; 5.1 |
+| | Twice | | 3.86 | 5.8; 21 |
+| | Half, and a lighthouse is killed | 46; 81 | 3.66 | 7.5; 20 |
+| 604, frames | The same | 34; 52 | 11.2 | 12.5; 75 |
+
+We guessed that loans lapsed, as a renewal had only 125 ms to spare and such hosts wait longer for a core. So a loan now lasts longer by twice the lateness that its host has lately seen, and a host with little traffic keeps what it needs of its own share. In the simulation a cap stays 97% full under 150 ms of jitter each way.
+**Real daemons have not confirmed that.** With 84 hosts on four full cores and a cap of twice the trunk, two seeds took 2.46 and 2.02 before, 2.00 and 2.20 after, and 1.98 and 1.58 with no cap and no fleet. After it, caps of a half and a quarter had 77 to 94% in their fullest 5 s.
+
+Next: run those rows on a quiet machine, against a fleet with no cap. Then the suspects are the messages, which each cross three goroutines of a sleeping host, and a full cap's cutting of packets to 0.5 ms of its rate, which undoes trains.
+
 ## Not built
 
 - Caps that nest, since a flow waits in one queue.
