@@ -75,7 +75,9 @@ These are `lanelab night --sites 2 --rtt 20ms` on a 32-vCPU VM, once each, at 1c
 We guessed that loans lapsed, as a renewal had only 125 ms to spare and such hosts wait longer for a core. So a loan now lasts longer by twice the lateness that its host has lately seen, and a host with little traffic keeps what it needs of its own share. In the simulation a cap stays 97% full under 150 ms of jitter each way.
 **Real daemons have not confirmed that.** With 84 hosts on four full cores and a cap of twice the trunk, two seeds took 2.46 and 2.02 before, 2.00 and 2.20 after, and 1.98 and 1.58 with no cap and no fleet. After it, caps of a half and a quarter had 77 to 94% in their fullest 5 s.
 
-Next: run those rows on a quiet machine, against a fleet with no cap. Then the suspects are the messages, which each cross three goroutines of a sleeping host, and a full cap's cutting of packets to 0.5 ms of its rate, which undoes trains.
+In one profile under the cap of twice the trunk, the messages were 8% of the render hosts' CPU, beside the wake-ups that they cause. The filer still queued and dropped packets there, probably as a cap allows bursts of only 4 ms.
+
+Next: run those rows on a quiet machine, against a fleet with no cap. Then the suspects are the messages, which each cross three goroutines of a sleeping host, those 4 ms, and a full cap's cutting of packets to 0.5 ms of its rate, which undoes trains.
 
 ## Not built
 
