@@ -1,7 +1,7 @@
 # The fleet under overlapping faults, and its new guards
 
 The tester is a model that wrote none of the code. It ran real daemons in network namespaces at c4aad198, and some reruns at c7581d83, on four cores that up to about 15 fleets shared, so times are loose.
-The scripts are in [`experiments/fleet-check`](../../experiments/fleet-check). Under the faults that the fleet is said to survive, it found no confirmed change lost. It found four faults in the guards, and fixed them itself, so nobody else has reviewed those fixes.
+The scripts are in [`experiments/fleet-check`](../../experiments/fleet-check). Under the faults that the fleet is said to survive, it found no confirmed change lost. It found four faults in the guards, and fixed them itself. A second model read those fixes.
 
 ## What is promised
 
@@ -44,8 +44,8 @@ Every promise held in these ten, which also had 98 certificates of the renewing 
 
 **An eleventh run, seed 7013 on PostgreSQL, stopped granting for good.** The database went back to a snapshot that had been taken while it was empty. An authority fills an empty database only as it starts, so both ran on, and logged `the fleet's database is empty: start 'laneway fleet serve'`.
 The script restarted one after emptying the database, but not after that. No join worked at the end of epoch 1, and the script went on to empty the other two ledgers. With the database and all three gone, confirmed changes were lost, and the checker reported 57 violations. The fleet waited for `--trust-database`, as the table says.
-The manual now says that it takes a start, and the script restarts an authority in both cases. That change to the script has had no second reader. With it, the same seed held every promise, through 179 faults and 1,699 commands.
-Whether a running authority should fill such a database by itself is open. Its message does not say that a restart is meant.
+The manual now says that it takes a start, and the script restarts an authority in both cases. A second model read that change. It leaves every check as it was, and gives a snapshot of an empty database the restore that the script always gave an empty one. With it, the same seed held every promise, through 179 faults and 1,699 commands.
+A running authority grants nothing meanwhile, and its message now asks for a restart.
 
 An authority that starts while PostgreSQL is out of reach exits. Its unit starts it again, and here the script did.
 

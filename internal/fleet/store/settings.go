@@ -31,7 +31,7 @@ const (
 )
 
 // ErrEmpty says that no authority has yet set the database up.
-var ErrEmpty = errors.New("the fleet's database is empty: start 'laneway fleet serve'")
+var ErrEmpty = errors.New("the fleet's database is empty: start 'laneway fleet serve', or restart it if it is running")
 
 // Trust is the fleet's identity and its CAs.
 type Trust struct {
