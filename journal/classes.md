@@ -76,3 +76,5 @@ There each leg has a window, and one cannot take from another. One transfer join
 | Cut more with each such round | 84–89 | 74–91 | 22–57 | 92–95, but shared from 7 to 86% |
 
 At 20 ms a window's target is 0.5 ms of queue, so there is no room for a lower target beneath it. At 80 ms CUBIC's own growth is the limit for the 8 s of a run.
+
+Of 12 seeds, the tests fail on two: on seed 10 an urgent transfer between one pair gets only 27%, and on seed 12 an interactive one gets 33% of a crowd's trunk. Neither was traced.

@@ -46,6 +46,7 @@ Simulated, with real `plane` and CUBIC: a cap of 40 Mbit/s at 20 ms, 30 hosts an
 
 - **CoDel's 5 ms** left one connection 88 to 95%, as its cuts emptied the queue. A site's cap signals at 25 ms, and not at all in the second after a host first has to ask. Flows are queued apart, so light ones do not wait that long.
 - **A host that waited asked for everything** at first. Then each small burst would take a full share for 400 ms. It now asks for its backlog, and for four times its use if it has used its part. 19 hosts that send a burst every 0.7 s leave the busy one 89%.
+- **A part that falls 200-fold,** as the last lighthouse dies, leaves seconds of packets queued. Those over 2 s old are dropped, which cut the transfer's stall from 2.0–2.4 s to 1.0–1.4. On seed 7 of 12 it is still 4.5 s, which was not traced.
 
 ### A crowd that ends all at once
 
