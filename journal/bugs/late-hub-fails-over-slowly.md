@@ -15,9 +15,9 @@ With stops of 300 ms, one peer of 200 is silent for 3.15 s on 1 seed of 8. With 
 **A wrong guess: leave the hub's own pauses out of its search's timeouts.** In three traced cases the hub moved within two of its spells of running, so there was little to leave out.
 In two, both directions were dead, and the peer and the hub left their paths up to 0.9 s apart. In all, the move came within 2.8 s of the fault, and the rest of the silence was the wait for a ping.
 
-**Just after 10,000 peers have arrived,** a hub with 8 cores shows it on every run of `lanelab crowd --peers 10000 --hub-cores 8 --events path --watch 4s`.
+**Fixed: [timers starved in an arrival](../hub-turns.md).** Just after 10,000 peers had arrived, a hub with 8 cores showed it on every run of `lanelab crowd --peers 10000 --hub-cores 8 --events path --watch 4s`.
 Of the 2,340 flows on the dead path, 313 to 903 were silent for the whole 4 s, and 958 to 2,370 at 0a1fe196. After 4 s of rest, in one run, none was, and the longest silence was 3.02 s.
 `experiments/shards/trace-an-arrival.patch` traces the hub, and turns off either of the two allowances for a late hub. Both do good: without `hostLag`, 2,376 were silent, and without `Manager.Waited`, on a noisy host, 2,356.
-In the traces, which were all on a noisy host, `hostLag` stood at its limit of 700 ms, and nearly every tunnel was ticking, where a hub that keeps up has about a tenth. So lateness makes the work that prolongs it. No fix was tried.
+In the traces, which were all on a noisy host, `hostLag` stood at its limit of 700 ms, and nearly every tunnel was ticking, where a hub that keeps up has about a tenth. So lateness makes the work that prolongs it. Since the fix, none has been silent for over 2.1 s in three such runs.
 
 **Tests.** `TestLateServerLeavesADeadPath`, and `TestVeryLateServerLeavesADeadPath` as an expected failure.
