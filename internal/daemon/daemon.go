@@ -137,7 +137,6 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		Version:     version,
 		Condition:   func() uint32 { return p.load().Pack() },
 		TunnelEnded: p.tunnelEnded,
-		MetCrowd:    p.farPeers.review,
 		Resolve:     p.resolve,
 		Directions:  p.directions,
 		PeerChanged: func(peer *pki.Peer, up bool) {

@@ -24,7 +24,6 @@ const (
 )
 
 // farPeers chooses the peers toward which TCP starts with tun.FirstWindow: those that are far, and take streams, so that a lane paces the burst.
-// One that has had a crowd is likely to have another.
 type farPeers struct {
 	wake chan struct{}
 
@@ -38,7 +37,7 @@ func newFarPeers() *farPeers {
 	return &farPeers{wake: make(chan struct{}, 1), chosen: map[netip.Addr][]netip.Addr{}, due: map[netip.Addr]int{}}
 }
 
-// review follows the start or the end of a peer's tunnel, or its first crowd.
+// review follows the start or the end of a peer's tunnel.
 func (f *farPeers) review(peer netip.Addr) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -56,7 +55,7 @@ func (f *farPeers) look(p *parts, now mono.Time) {
 		delete(f.chosen, addr)
 		delete(f.due, addr)
 		switch s, up := p.mesh.Peer(addr, now); {
-		case !up || s.Lanes == nil || s.Lanes.MetCrowd:
+		case !up || s.Lanes == nil:
 		case s.Lanes.Streams && cmp.Or(s.Lanes.RTT, s.RTT) >= farRTT:
 			f.chosen[addr] = s.Peer.Addrs
 		case looks > 1 && (!s.Lanes.Streams || cmp.Or(s.Lanes.RTT, s.RTT) == 0):

@@ -66,8 +66,6 @@ type Options struct {
 	// Version is told to peers. So is Condition, which is opaque here.
 	Version   string
 	Condition func() uint32
-	// MetCrowd, if set, is told from any goroutine when a peer's Status.MetCrowd turns true.
-	MetCrowd func(netip.Addr)
 	// Budget is the host's.
 	Budget *path.Budget
 	// RekeyPackets, if not zero, replaces plane.RekeyPackets.

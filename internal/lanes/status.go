@@ -33,8 +33,8 @@ type Status struct {
 	// WhyNoLanes is empty while any lane is up.
 	WhyNoLanes string
 	RTT        time.Duration
-	// Streams says that both hosts take them, and MetCrowd that either has had a crowd while the tunnel was busy.
-	Streams, MetCrowd bool
+	// Streams says that both hosts take them.
+	Streams bool
 	// PathMTU is 0 unless the paths are narrower than the device.
 	PathMTU int
 	Base    LaneStatus
@@ -140,8 +140,8 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	}
 	k.readLoads(now)
 	s := Status{
-		Streams: k.host.Streams && k.greeting.peer.Streams, MetCrowd: k.demand.crowdedSince != 0,
-		Wanted: max(min(k.host.Count, k.greeting.limit()), len(k.lanes)-1), PathMTU: k.mtu.narrow(), Base: k.laneStatus(k.lanes[0], now),
+		Streams: k.host.Streams && k.greeting.peer.Streams,
+		Wanted:  max(min(k.host.Count, k.greeting.limit()), len(k.lanes)-1), PathMTU: k.mtu.narrow(), Base: k.laneStatus(k.lanes[0], now),
 		TxLost: k.summary.lost() - k.summary.txBefore, RxLost: k.summary.peer.Lost - k.summary.rxBefore,
 		TxUnconfirmed: k.summary.unconfirmed(), TxLossPeriod: k.summary.txLoss.period(), RxLossPeriod: k.summary.rxLoss.period(),
 		Bottlenecks: k.summary.bottlenecks(now), PeerVersion: k.greeting.peer.Version,

@@ -9,9 +9,6 @@ import (
 func (k *driver) directStreams(now mono.Time) {
 	if peer := &k.greeting.peer; k.tunnel.Primary() && peer.Serial != 0 {
 		if k.hasCrowd(now) {
-			if k.demand.crowdedSince == 0 && k.host.MetCrowd != nil {
-				k.host.MetCrowd(k.addrs[0])
-			}
 			k.demand.stayCrowded(now)
 		}
 		k.tunnel.SetStreams(k.host.Streams && peer.Streams)

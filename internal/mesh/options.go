@@ -4,7 +4,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"net/netip"
 	"time"
 
 	"laneway/internal/config"
@@ -42,8 +41,6 @@ type Options struct {
 	// PeerChanged, if set, is told when a peer gets its first confirmed tunnel or
 	// a new certificate (up), and when it loses its last tunnel, unless by Close.
 	PeerChanged func(peer *pki.Peer, up bool)
-	// MetCrowd is as in lanes.Options.
-	MetCrowd func(netip.Addr)
 	// Resolve, if set, is told of each name that should be looked up again. It must not wait.
 	Resolve func(name string)
 	// TunnelEnded, if set, is given the last figures of each tunnel, primary or not.
