@@ -12,6 +12,9 @@ import (
 
 // ExpectHosts reads the hosts with some IDs, so that Host needs no statement for them.
 func (tx *Tx) ExpectHosts(ids []string) error {
+	if len(ids) == 0 {
+		return nil
+	}
 	return tx.each(func(rows *sql.Rows) error {
 		var id string
 		var r storedRow

@@ -57,7 +57,7 @@ func TestWhatAGroupHasForeseenFollowsItsWrites(t *testing.T) {
 					names = append(names, fmt.Sprint([]string{"r", "R", "é"}[random.IntN(3)], random.IntN(100), []string{"", ".a", "-a"}[random.IntN(3)]))
 				}
 				if err := s.Update(t.Context(), func(tx *Tx) error {
-					err := cmp.Or(tx.ExpectHosts(ids), tx.ExpectNames(names))
+					err := cmp.Or(tx.ExpectHosts(nil), tx.ExpectNames(nil), tx.ExpectHosts(ids), tx.ExpectNames(names))
 					for i, id := range ids[1:] {
 						if err == nil && must(tx.Host(id)) != nil {
 							err = fmt.Errorf("host %s is there before its join", id)
