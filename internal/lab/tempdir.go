@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -17,6 +18,8 @@ func TempDir() (dir string, remove func() error, err error) {
 	}
 	sweeper := exec.Command("/bin/sh", "-c", `read -r _; rm -rf -- "$0"`, dir)
 	sweeper.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	var complaint bytes.Buffer
+	sweeper.Stderr = &complaint
 	pipe, err := sweeper.StdinPipe()
 	if err == nil {
 		err = sweeper.Start()
@@ -24,5 +27,10 @@ func TempDir() (dir string, remove func() error, err error) {
 	if err != nil {
 		return "", nil, errors.Join(fmt.Errorf("start the sweeper of %s: %w", dir, err), os.Remove(dir))
 	}
-	return dir, func() error { return errors.Join(pipe.Close(), sweeper.Wait()) }, nil
+	return dir, func() error {
+		if err := errors.Join(pipe.Close(), sweeper.Wait()); err != nil {
+			return fmt.Errorf("remove %s: %w: %s", dir, err, bytes.TrimSpace(complaint.Bytes()))
+		}
+		return nil
+	}, nil
 }

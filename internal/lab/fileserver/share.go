@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -28,8 +29,8 @@ type Share struct {
 	want    []byte
 }
 
-// Serve starts the server in dir, and waits until it listens. It ends with the lab. Its own PID and mount
-// namespaces take its children and mounts away with it.
+// Serve starts the server in dir, and waits until it listens. It ends with the lab, and its mounts with it.
+// As the first process of a PID namespace, it has gone only when all its children have.
 func (s Service) Serve(ctx context.Context, h *lab.Host, addr netip.Addr, dir string, size int, limits lab.Limits) (*Share, error) {
 	share, files := &Share{s, addr, make([]byte, size)}, filepath.Join(dir, "frames")
 	_, _ = rand.Read(share.want) // it never fails
@@ -37,7 +38,8 @@ func (s Service) Serve(ctx context.Context, h *lab.Host, addr netip.Addr, dir st
 		return nil, err
 	}
 	var log bytes.Buffer
-	cmd := exec.Command("unshare", append([]string{"--mount", "--pid", "--kill-child", "sh"}, shellArgs(dir, addr, s.server)...)...)
+	cmd := exec.Command("sh", shellArgs(dir, addr, s.server)...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNS}
 	cmd.Stderr = &log
 	p, err := h.Spawn(cmd, limits)
 	if err != nil {
