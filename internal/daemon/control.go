@@ -47,6 +47,7 @@ type control struct {
 	inbox  *inbox
 	outbox *pump.Outbox
 	alarm  *alarm
+	crew   *crew
 	// workers do key exchanges. There are helpers for sends, and as many for routes.
 	workers, helpers int
 	rang             chan struct{}
@@ -65,6 +66,7 @@ func newControl(timer *alarm, newIO func() plane.IO) *control {
 		inbox:   newInbox(),
 		outbox:  pump.NewOutbox(newIO, helpers),
 		alarm:   timer,
+		crew:    newCrew(min(workers-1, maxCrew)),
 		workers: workers,
 		helpers: helpers,
 		rang:    make(chan struct{}, 1),

@@ -134,6 +134,8 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		Log:         log.Logger,
 		Start:       func(job mesh.Job) { p.control.jobs <- job },
 		Jobs:        cap(p.control.jobs),
+		Shards:      p.control.crew.shards(),
+		Fan:         p.control.crew.fan,
 		Version:     version,
 		Condition:   func() uint32 { return p.load().Pack() },
 		TunnelEnded: p.tunnelEnded,
@@ -196,6 +198,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 	for range min(p.control.helpers, nic.ParallelLookUps-1) {
 		group.Go(func() error { p.control.inbox.route(ctx); return nil })
 	}
+	group.Go(func() error { p.control.crew.run(ctx); return nil })
 	for range p.control.workers {
 		group.Go(func() error { p.control.work(ctx); return nil })
 	}

@@ -4,6 +4,7 @@ package index
 import (
 	"errors"
 	"math/bits"
+	"sync"
 	"sync/atomic"
 
 	"laneway/internal/wire"
@@ -15,11 +16,13 @@ var ErrInUse = errors.New("local index is in use")
 // minBucketBits gives a Table its smallest size.
 const minBucketBits = 4
 
-// Table finds a session by its local index. It has one writer, and readers take no lock:
+// Table finds a session by its local index. Readers take no lock:
 // an entry that is unlinked still leads to the rest of its chain, and a resize copies every entry.
 type Table[T any] struct {
 	// buckets is nil, or a power of two long. It has from one to eight for each entry.
 	buckets atomic.Pointer[chains[T]]
+	// writing guards entries, and every change.
+	writing sync.Mutex
 	entries int
 }
 
@@ -60,6 +63,8 @@ func (t *Table[T]) Free(i wire.Index) bool { return i != 0 && t.Get(i) == nil }
 
 // Put lets i name v, or returns ErrInUse.
 func (t *Table[T]) Put(i wire.Index, v *T) error {
+	t.writing.Lock()
+	defer t.writing.Unlock()
 	if !t.Free(i) {
 		return ErrInUse
 	}
@@ -70,6 +75,8 @@ func (t *Table[T]) Put(i wire.Index, v *T) error {
 
 // Remove frees i if it names v.
 func (t *Table[T]) Remove(i wire.Index, v *T) {
+	t.writing.Lock()
+	defer t.writing.Unlock()
 	for link := t.fit().of(i); link.Load() != nil; link = &link.Load().next {
 		if e := link.Load(); e.value == v {
 			link.Store(e.next.Load())

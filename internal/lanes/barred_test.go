@@ -25,7 +25,7 @@ func TestAProbeOnANeverLinkIsNotEchoed(t *testing.T) {
 	h := &host{Host: candidates.Host{Pool: []uint16{4242}, Random: rand.New(rand.NewPCG(1, 1)), Links: uplink.New(links, links, &cfg, netip.IPv4Unspecified())}}
 	for _, l := range links {
 		from := plane.Path{Local: l.Addrs[0], Link: l.Index, Addr: netip.MustParseAddrPort("10.0.0.2:4242")}
-		k := driver{env: env{host: h, lanes: []*lane{{}}, paths: candidates.New(&h.Host, from, func(netip.Addr) bool { return true })}}
+		k := driver{env: env{host: &shard{host: h}, lanes: []*lane{{}}, paths: candidates.New(&h.Host, from, func(netip.Addr) bool { return true })}}
 		k.join()
 		k.reporter.heardProbe(&wire.Probe{ID: 1}, plane.Event{From: from}, mono.Start)
 		if echoed := k.echoes.owed > 0; echoed != (l.Name == "eth0") {

@@ -62,7 +62,7 @@ func (k *driver) join() {
 
 func newDriver(h *host, t *plane.Tunnel, peer Peer, now mono.Time) *driver {
 	base := &lane{Lane: t.Lanes().Base(), sampled: now}
-	k := &driver{env: env{host: h, tunnel: t.Lanes(), name: peer.Name, addrs: peer.Addrs, record: peer.Record, lanes: []*lane{base}, nextTick: mono.Never}}
+	k := &driver{env: env{host: h.mainShard(), tunnel: t.Lanes(), name: peer.Name, addrs: peer.Addrs, record: peer.Record, lanes: []*lane{base}, nextTick: mono.Never}}
 	k.join()
 	k.paths = candidates.New(&h.Host, base.Path(), func(a netip.Addr) bool { return h.Allows(peer.Addrs, a) })
 	base.path = k.paths.Get(base.Path(), &path.RTT{})
@@ -74,12 +74,39 @@ func newDriver(h *host, t *plane.Tunnel, peer Peer, now mono.Time) *driver {
 	if t.Initiator() {
 		k.greeting.peer.Lanes, k.paths.ListenPort = t.Offer().Lanes, t.Offer().Port
 	}
+	k.place(now)
 	return k
 }
 
 func (k *driver) run(now mono.Time) {
-	if !k.removed {
-		k.wake(max(k.step(now), now+1))
+	if k.removed {
+		return
+	}
+	due := mono.Never
+	if !k.mustWait(now) {
+		due = max(k.step(now), now+1)
+	}
+	if k.mustWait(now) {
+		k.host.alone(k.run, now)
+	} else if !k.host.fanned {
+		k.place(now)
+	}
+	k.wake(due)
+}
+
+// handle takes an EventLaneControl or an EventActive.
+func (k *driver) handle(e plane.Event, now mono.Time) {
+	due := mono.Never
+	switch {
+	case k.removed:
+	case e.Kind == plane.EventLaneControl:
+		due = k.receive(e, now)
+	default:
+		due = k.heardActive(e.Stamp, now)
+	}
+	// Waiting for Tick lets one step take a whole batch of events.
+	if due < k.due {
+		k.wake(due)
 	}
 }
 
@@ -100,7 +127,9 @@ func (k *driver) step(now mono.Time) mono.Time {
 	}
 	k.followPrimary(now)
 	k.takeChannels(now)
-	k.readLoads(now)
+	if k.readLoads(now); k.mustWait(now) {
+		return mono.Never
+	}
 	k.share.count(k.nextTick != mono.Never && (k.demand.heavy || k.moved > 2), &k.demand, k.greeting.own.Want > 0, now)
 	k.reviewDelay(now)
 	if now >= k.echoes.deadline() {
@@ -237,7 +266,8 @@ func (k *driver) receive(e plane.Event, now mono.Time) mono.Time {
 			return min(k.nextTick, k.echoes.deadline())
 		}
 	case *wire.LaneHandshake:
-		k.opener.heardHandshake(msg, e.From, now)
+		from := e.From
+		k.host.alone(func(now mono.Time) { k.opener.heardHandshake(msg, from, now) }, now)
 	case *wire.Punch:
 		k.puncher.heardPunch(msg, e.From, now)
 	case *wire.OpenPaths:

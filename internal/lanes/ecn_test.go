@@ -34,7 +34,7 @@ func TestLaneThatHasLeftAFaultyPathTriesECNAgain(t *testing.T) {
 		if c.why == reasonRekey {
 			to = l.path
 		}
-		k := &env{host: &host{Options: Options{Ports: []uint16{4242, 61000}, Log: slog.New(slog.DiscardHandler)}}, tunnel: tunnel.Lanes(), lanes: []*lane{l}}
+		k := &env{host: &shard{host: &host{Options: Options{Ports: []uint16{4242, 61000}, Log: slog.New(slog.DiscardHandler)}}}, tunnel: tunnel.Lanes(), lanes: []*lane{l}}
 		k.host.MTU, k.host.Links = func([]netip.Addr) int { return 1300 }, new(uplink.Set)
 		k.record, k.mtu.MTU = new(path.Record), new(path.MTU)
 		if k.migrate(l, to, c.why, 0, mono.Start.Add(slowInterval)); l.path != to {

@@ -15,7 +15,7 @@ import (
 
 // env is what the parts of a driver have in common: the tunnel's lanes and paths, and the means to send on them.
 type env struct {
-	host    *host
+	host    *shard
 	tunnel  plane.Lanes
 	name    string
 	addrs   []netip.Addr

@@ -57,15 +57,19 @@ func (en *env) raise(e Event, now mono.Time) {
 
 // EventsDue returns since when an Event has waited, or mono.Never. Any other call may raise one.
 func (m *Manager) EventsDue() mono.Time {
-	if len(m.host.events.waiting) == 0 {
-		return mono.Never
+	due := mono.Never
+	for _, s := range m.host.shards {
+		if len(s.events.waiting) > 0 {
+			due = min(due, s.events.since)
+		}
 	}
-	return m.host.events.since
+	return due
 }
 
 // TakeEvents returns those that wait, and forgets them.
-func (m *Manager) TakeEvents() []Event {
-	taken := m.host.events.waiting
-	m.host.events.waiting = nil
+func (m *Manager) TakeEvents() (taken []Event) {
+	for _, s := range m.host.shards {
+		taken, s.events.waiting = append(taken, s.events.waiting...), nil
+	}
 	return taken
 }

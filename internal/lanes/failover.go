@@ -356,10 +356,12 @@ func (f *failover) declareDead(lane int, moved, now mono.Time) {
 const deadPathMemory = 10 * time.Second
 
 // deadPaths is when any of a host's tunnels last found one.
-type deadPaths struct{ at mono.Time }
+type deadPaths struct{ at mono.Instant }
 
-func (d *deadPaths) found(now mono.Time)       { d.at = now }
-func (d *deadPaths) recent(now mono.Time) bool { return d.at != 0 && now.Sub(d.at) < deadPathMemory }
+func (d *deadPaths) found(now mono.Time) { d.at.Set(now) }
+func (d *deadPaths) recent(now mono.Time) bool {
+	return d.at.Get() != 0 && now.Sub(d.at.Get()) < deadPathMemory
+}
 
 // formerPaths returns up to n that the lanes which have none last had. Which of them share a queue changes only with routing.
 func (f *failover) formerPaths(n int) (paths []*path.Path) {

@@ -101,7 +101,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, of Peer, now mon
 	k.summary.peer.Lost, k.summary.rxBefore = a.PeerLost, a.PeerLost
 	k.publish(now)
 	k.stir(now)
-	k.timer, m.links[t] = m.timers.New(k.run), k
+	m.links[t] = k
 	k.wake(now)
 	return nil
 }

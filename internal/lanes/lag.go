@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"sync"
 	"time"
 
 	"laneway/internal/mono"
@@ -19,6 +20,7 @@ const (
 // hostLag is about the longest that control messages have lately waited to be read or answered, by this host and by its peers.
 // One tunnel cannot tell a late answer from a dead path, but lateness that other tunnels have just met is likely to be its own.
 type hostLag struct {
+	mu   sync.Mutex
 	peak time.Duration
 	at   mono.Time
 	// woke is when the first late message of this spell was read. recurred says that one which came afterwards was late too.
@@ -27,6 +29,8 @@ type hostLag struct {
 }
 
 func (h *hostLag) sample(wait time.Duration, now mono.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	peak := h.faded(now)
 	switch came := now.Add(-wait); {
 	case came >= h.woke && came.Sub(h.woke) <= path.MaxPTO && wait > max(peak/2, path.MaxAckDelay):
@@ -53,6 +57,8 @@ func (h *hostLag) faded(now mono.Time) time.Duration {
 
 // delay returns how much longer than usual to wait for an answer: twice what a timeout does not allow for already.
 func (h *hostLag) delay(now mono.Time) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	return min(max(2*(h.faded(now)-path.MaxAckDelay), 0).Truncate(path.ReportInterval), wire.MaxReportDelay)
 }
 

@@ -20,7 +20,7 @@ func TestLateStepsLengthenTimeoutsOnlyAtAHostWithManyPeers(t *testing.T) {
 	lagAfter := func(peers int) (lag time.Duration) {
 		h := new(host)
 		for range peers {
-			en := env{paths: new(candidates.Set), host: h, tunnel: tunnel.Lanes(), nextTick: mono.Start}
+			en := env{paths: new(candidates.Set), host: &shard{host: h}, tunnel: tunnel.Lanes(), nextTick: mono.Start}
 			en.reviewDelay(mono.Start.Add(late))
 			lag = en.delay.lag
 		}

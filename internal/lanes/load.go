@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"sync"
 	"time"
 
 	"laneway/internal/mono"
@@ -47,6 +48,7 @@ func (a load) plus(sign int, b load) load {
 
 // hostLoad is the load of all a host's tunnels.
 type hostLoad struct {
+	mu  sync.Mutex
 	sum load
 	// crowd is the most tunnels of late, fading with crowdMemory. Many of a crowd's transfers are stalled or between files at any time.
 	crowd float64
@@ -55,6 +57,8 @@ type hostLoad struct {
 
 // replace changes one tunnel's part, and returns the new sum, with the crowd for its tunnels.
 func (h *hostLoad) replace(old, part load, now mono.Time) load {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	h.sum = h.sum.plus(-1, old).plus(1, part)
 	now = max(now, h.at)
 	h.crowd, h.at = max(float64(h.sum.tunnels), h.crowd*(1-path.Gain(now.Sub(h.at), crowdMemory))), now

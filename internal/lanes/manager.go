@@ -6,7 +6,7 @@
 // and from probes, which are echoed with their arrival times. Package path judges whether a path works,
 // and package schedule which is best. A driver runs them for one tunnel, in parts that share an env: start at driver.step.
 //
-// It belongs to one goroutine, and has no clock or socket of its own. What it needs done by others, it raises as an Event.
+// A Manager belongs to one goroutine, which may lend the work of a Tick to others (shard.go). It has no clock or socket of its own. What it needs done by others, it raises as an Event.
 package lanes
 
 import (
@@ -24,7 +24,6 @@ import (
 	"laneway/internal/plane"
 	"laneway/internal/route"
 	"laneway/internal/schedule"
-	"laneway/internal/timer"
 	"laneway/internal/uplink"
 	"laneway/internal/wire"
 )
@@ -82,6 +81,10 @@ type Options struct {
 	Submit func(cost int, work func() (done func(mono.Time))) bool
 	// Remotes returns the addresses that others give for a tunnel's peer.
 	Remotes func(*plane.Tunnel) []netip.AddrPort
+	// Shards is how many the light tunnels are dealt into, and may be 0. Fan runs them. They call Condition, Remotes and
+	// the functions of Settings side by side, while the Manager's goroutine is in Tick.
+	Shards int
+	Fan    Fan
 }
 
 // Peer is what never changes about the host at the other end of a tunnel.
@@ -93,8 +96,13 @@ type Peer struct {
 	Record *path.Record
 }
 
-// host is what all of a Manager's links share.
+// host is what all of a Manager's links share. Shards that run side by side change only what has a lock of its own:
+// load, lag, the three of paths, Budget, Links and the sources of randomness.
 type host struct {
+	// shards begins with the main one. fanned says that the others are running side by side.
+	shards []*shard
+	fanned bool
+
 	sites schedule.Sites
 	load  hostLoad
 	lag   hostLag
@@ -102,27 +110,21 @@ type host struct {
 	deadPaths, lossyPaths, faultyPaths deadPaths
 	Options
 	candidates.Host
-	stats  Stats
-	events events
 	// addrs is what SetAddrs was last given.
 	addrs []netip.Addr
 	// unused has the ports for SignalAnew.
 	unused path.Pool
-	buf    []byte
 	// nonces draws the IDs that probes carry, which peers must not be able to predict.
 	nonces *rand.Rand
-	// tickPhase is for sharedTick, and is 0 until that needs it.
-	tickPhase mono.Time
 	// drivers is Manager.links.
 	drivers map[*plane.Tunnel]*driver
 }
 
 // Manager runs the lanes of all of a host's Laneway tunnels.
 type Manager struct {
-	plane  *plane.Plane
-	host   host
-	links  map[*plane.Tunnel]*driver
-	timers timer.Queue
+	plane *plane.Plane
+	host  host
+	links map[*plane.Tunnel]*driver
 	// ticked is when Tick was last called. No timer fires before resume.
 	ticked, resume mono.Time
 }
@@ -138,10 +140,14 @@ func New(p *plane.Plane, opts Options) *Manager {
 	opts.Version = opts.Version[:min(len(opts.Version), wire.MaxVersionLen)]
 	var seed [32]byte
 	_, _ = io.ReadFull(opts.Entropy, seed[:]) // crypto/rand never fails
+	opts.Rand = shared(opts.Rand)
 	links := map[*plane.Tunnel]*driver{}
 	local := candidates.Host{Pool: opts.Ports, Random: opts.Rand, Links: new(uplink.Set), Sessions: candidates.Sessions{Max: opts.NATSessions}}
-	m := &Manager{plane: p, host: host{Options: opts, Host: local, nonces: rand.New(rand.NewChaCha8(seed)), drivers: links}, links: links}
+	m := &Manager{plane: p, host: host{Options: opts, Host: local, nonces: shared(rand.NewChaCha8(seed)), drivers: links}, links: links}
 	m.host.Owns = m.host.owns
+	for range 1 + opts.Shards {
+		m.host.shards = append(m.host.shards, &shard{host: &m.host})
+	}
 	return m
 }
 
@@ -168,7 +174,6 @@ func (m *Manager) Add(t, last *plane.Tunnel, peer Peer, waited time.Duration, no
 		return
 	}
 	k := newDriver(&m.host, t, peer, now)
-	k.timer = m.timers.New(k.run)
 	m.links[t] = k
 	if old := m.links[last]; old != nil {
 		k.succeed(old, now)
@@ -201,19 +206,8 @@ func (m *Manager) Remove(t *plane.Tunnel) {
 
 // Handle takes an EventLaneControl or an EventActive.
 func (m *Manager) Handle(e plane.Event, now mono.Time) {
-	k := m.links[e.Tunnel]
-	if k == nil {
-		return
-	}
-	var due mono.Time
-	if e.Kind == plane.EventLaneControl {
-		due = k.receive(e, now)
-	} else {
-		due = k.heardActive(e.Stamp, now)
-	}
-	// Waiting for Tick lets one step take a whole batch of events.
-	if due < k.due {
-		k.wake(due)
+	if k := m.links[e.Tunnel]; k != nil {
+		k.handle(e, now)
 	}
 }
 
@@ -273,13 +267,30 @@ func (m *Manager) Reroute(t *plane.Tunnel, old *uplink.Set, now mono.Time) {
 // Tick does a turn's worth of what is due. A host that has been stopped is first left a moment to read its sockets,
 // or timeouts would start searches for peers whose reports are waiting there.
 func (m *Manager) Tick(now mono.Time) {
-	if now.Add(-path.MaxAckDelay) > max(m.timers.Deadline(), m.ticked) && m.resume <= m.ticked {
+	if now.Add(-path.MaxAckDelay) > max(m.firstTimer(), m.ticked) && m.resume <= m.ticked {
 		m.resume = now.Add(path.Granularity)
 	}
 	if m.ticked = now; now >= m.resume {
-		m.timers.RunTurn(now)
+		m.host.mainShard().timers.RunTurn(now)
 	}
+	m.host.runLight(now >= m.resume, now)
 }
 
 // Deadline returns when Tick is next due.
-func (m *Manager) Deadline() mono.Time { return max(m.timers.Deadline(), m.resume) }
+func (m *Manager) Deadline() mono.Time {
+	due := max(m.firstTimer(), m.resume)
+	for _, s := range m.host.shards {
+		if len(s.posted) > 0 {
+			due = min(due, s.postedAt)
+		}
+	}
+	return due
+}
+
+func (m *Manager) firstTimer() mono.Time {
+	first := mono.Never
+	for _, s := range m.host.shards {
+		first = min(first, s.timers.Deadline())
+	}
+	return first
+}

@@ -115,10 +115,24 @@ type Stats struct {
 	TxUnconfirmed uint64
 }
 
+// add adds a shard's counters.
+func (s *Stats) add(part *Stats) {
+	s.Handshakes += part.Handshakes
+	s.Failovers += part.Failovers
+	s.Searches += part.Searches
+	s.Rekeys += part.Rekeys
+	s.ProbeBytes += part.ProbeBytes
+	s.TxLost += part.TxLost
+	s.RxLost += part.RxLost
+	s.TxUnconfirmed += part.TxUnconfirmed
+}
+
 // Stats takes time in proportion to the number of lanes.
 func (m *Manager) Stats() Stats {
-	s := m.host.stats
-	s.Links = len(m.links)
+	s := Stats{Links: len(m.links)}
+	for _, part := range m.host.shards {
+		s.add(&part.stats)
+	}
 	for _, k := range m.links {
 		for _, l := range k.lanes[1:] {
 			if k.state(l) == StateUp {

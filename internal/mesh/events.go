@@ -10,7 +10,7 @@ import (
 
 // Handle takes one event from the plane.
 func (m *Mesh) Handle(e plane.Event, now mono.Time) {
-	if e.Tunnel == nil && m.self.Links.Barred(e.From.Local) {
+	if e.Tunnel == nil && m.self.Links.Barred(e.From.Local) || m.lanes.Post(e, now) {
 		return
 	}
 	if e.Kind != plane.EventLaneControl { // which comes from any of the peer's ports, so package lanes finds the way back

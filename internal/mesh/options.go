@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/lanes"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
@@ -53,6 +54,8 @@ type Options struct {
 	Condition    func() uint32
 	RekeyPackets uint64
 	NoLaneFrames bool
+	Shards       int
+	Fan          lanes.Fan
 	// AsNebula makes this host neither mark its handshakes nor offer lanes, so that
 	// every peer treats it as Nebula. The simulation uses it.
 	AsNebula bool

@@ -55,6 +55,6 @@ func (m *Mesh) newLanes(o Options, budget *path.Budget) *lanes.Manager {
 	return lanes.New(o.Plane, lanes.Options{
 		Settings: m.laneSettings(), Cipher: o.Config.Cipher, Ports: o.Ports, Version: o.Version, Condition: o.Condition,
 		Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane, RekeyPackets: o.RekeyPackets, NoLaneFrames: o.NoLaneFrames,
-		Budget: budget, Remotes: m.remotes,
+		Budget: budget, Remotes: m.remotes, Shards: o.Shards, Fan: o.Fan,
 	})
 }

@@ -57,11 +57,8 @@ func (t Lanes) SendControl(path Path, body []byte, now mono.Time) mono.Time {
 
 // SendControlAs is SendControl in the Class that has a TOS.
 func (t Lanes) SendControlAs(tos uint8, path Path, body []byte, now mono.Time) mono.Time {
-	own := &t.plane.own
-	// Only the control goroutine uses own.body, and the class of control.tx.
-	own.body = append(binary.BigEndian.AppendUint64(own.body[:0], t.epoch.id), body...)
-	t.control.tx.class = tos
-	return t.message(t.control.tx, &path, wire.Header{Type: wire.TypeLaneControl, Reserved: t.flags(&path)}, own.body, now)
+	t.control.tx.class = tos // which only the tunnel's driver uses
+	return t.message(t.control.tx, &path, wire.Header{Type: wire.TypeLaneControl, Reserved: t.flags(&path)}, body, now)
 }
 
 func (t *Tunnel) message(s *sender, path *Path, h wire.Header, body []byte, now mono.Time) mono.Time {
@@ -76,6 +73,9 @@ func (t *Tunnel) message(s *sender, path *Path, h wire.Header, body []byte, now 
 	h.Index, h.Counter = t.base.remote, c.first
 	if h.Type == wire.TypeTest && h.Subtype == wire.SubtypeTestRequest { // every request is sealed here or by Drain
 		body = body[:min(len(body), int(wire.MaxLabel))]
+	} else if h.Type == wire.TypeLaneControl {
+		own.body = append(binary.BigEndian.AppendUint64(own.body[:0], t.epoch.id), body...)
+		body = own.body
 	}
 	c.TOS = s.class
 	w.seal(s, c, h, body)

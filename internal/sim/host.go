@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/lanes"
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
@@ -41,6 +42,8 @@ type Host struct {
 	// Workers handshake jobs run side by side, and each takes JobTime.
 	Workers int
 	JobTime time.Duration
+	// Fan steps the shards of its lanes, which a host with over a thousand tunnels has.
+	Fan lanes.Fan
 	// Machine, if set, is what its datagrams queue in. It acts at once.
 	Machine *Machine
 	// Site has the queues in which its datagrams wait for the links. Hosts may share one.
@@ -68,7 +71,7 @@ func (w *World) AddHost(name string) *Host {
 	n := len(w.hosts) + 1
 	h := &Host{
 		Name: name, Addr: numbered(10, 1, n), Public: numbered(198, 18, n), Config: config.Default(),
-		Workers: 2, JobTime: 200 * time.Microsecond, Site: &Site{}, world: w,
+		Workers: 2, JobTime: 200 * time.Microsecond, Fan: lanes.InOrder, Site: &Site{}, world: w,
 	}
 	h.Reissue(func(*pkitest.Host) {})
 	open := []config.Rule{{AnyLocal: true}}

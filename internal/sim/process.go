@@ -96,7 +96,7 @@ func startProcess(h *Host) (*process, error) {
 		Config: &cfg, Identity: id, Plane: p.plane, Ports: p.ports, AsNebula: h.Nebula, RekeyPackets: h.RekeyPackets, NoLaneFrames: h.NoLaneFrames,
 		Wall: func() time.Time { return w.Wall().Add(h.Skew) },
 		Rand: rand.New(w.entropy()), Entropy: w.entropy(), Log: slog.New(w.Logs).With("host", h.Name),
-		Jobs: h.Workers,
+		Jobs: h.Workers, Shards: 4, Fan: h.Fan,
 		Start: func(job mesh.Job) {
 			w.After(h.JobTime, func() { p.run(func(now mono.Time) { job()(now) }) })
 		},

@@ -34,6 +34,9 @@ func (q *Queue) Deadline() mono.Time {
 	return q.armed[0].at
 }
 
+// Due counts the timers that are due, up to a limit.
+func (q *Queue) Due(now mono.Time, limit int) int { return q.armed.due(0, now, limit) }
+
 // Run fires the timers that are due, earliest first. They may set and stop any timer.
 func (q *Queue) Run(now mono.Time) {
 	for q.Deadline() <= now {
@@ -108,6 +111,18 @@ type entry struct {
 
 func (e entry) before(other entry) bool {
 	return e.at < other.at || e.at == other.at && e.serial < other.serial
+}
+
+// due counts from the entry at i down.
+func (h timers) due(i int, now mono.Time, limit int) int {
+	if i >= len(h) || h[i].at > now || limit == 0 {
+		return 0
+	}
+	n := 1
+	for child := arity*i + 1; child <= arity*i+arity; child++ {
+		n += h.due(child, now, limit-n)
+	}
+	return n
 }
 
 // replace overwrites the entry at i, and sifts the new one up or down.

@@ -48,6 +48,8 @@ type egresses struct {
 	known map[ends]*egress
 	// last is shared by the next, if that is the same. Most of a server's peers have one.
 	last *egress
+	// otherPorts is for HoldsFor.
+	otherPorts map[Query]netip.AddrPort
 }
 
 // egress may be called from any goroutine.

@@ -90,7 +90,9 @@ func (s *Set) HoldsFor(route underlay.Path, port uint16) bool {
 	if marked == nil {
 		return true
 	}
-	other := remember(s.otherPorts, Query{To: route.Addr}, func() netip.AddrPort { return netip.AddrPortFrom(route.Addr.Addr(), port) })
+	s.egresses.mu.Lock()
+	other := remember(s.egresses.otherPorts, Query{To: route.Addr}, func() netip.AddrPort { return netip.AddrPortFrom(route.Addr.Addr(), port) })
+	s.egresses.mu.Unlock()
 	if route.Port == 0 {
 		return s.takes(*marked, 0, other)
 	}

@@ -10,7 +10,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// Set is a host's links, until they or the routes change. But for Stale, Holds, Narrow and Foresee, it belongs to one goroutine.
+// Set is a host's links, until they or the routes change. Any goroutine may use it.
 // Its zero value knows of none, and leaves every choice to the kernel.
 type Set struct {
 	interfaces []Interface
@@ -30,7 +30,6 @@ type Set struct {
 	// several says that more than one interface has an address, and unnumbered that some card or veth has none.
 	several, unnumbered bool
 	egresses            egresses
-	otherPorts          map[Query]netip.AddrPort
 	answers             answers
 }
 
@@ -38,7 +37,7 @@ type Set struct {
 func New(interfaces []Interface, router Router, cfg *config.Config, host netip.Addr) *Set {
 	s := &Set{
 		interfaces: interfaces, links: judge(interfaces, cfg, host), preferred: cfg.PreferredRanges, router: router, rules: router.Rules(), host: host.WithZone(""),
-		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, egresses: egresses{known: map[ends]*egress{}}, otherPorts: map[Query]netip.AddrPort{},
+		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, egresses: egresses{known: map[ends]*egress{}, otherPorts: map[Query]netip.AddrPort{}},
 		answers: answers{byQuery: map[Query]*group{}, latest: map[groupKey]*group{}},
 	}
 	addressed := 0
