@@ -66,6 +66,7 @@ docs/lab.md explains the table. The exit status is 0 only if every promise was k
 	flags.IntVar(&farm.Paths, "paths", farm.Paths, "paths in each trunk")
 	flags.Float64Var(&f.mbit, "mbit", farm.Rate/1e6, "each path's rate, each way")
 	flags.DurationVar(&farm.Queue, "queue", farm.Queue, "each path's queue")
+	flags.DurationVar(&farm.Jitter, "jitter", 0, "the most that each path adds to a datagram's delay, at random and in order")
 	flags.Float64Var(&farm.Loss, "loss", 0, "`share` of datagrams that each path loses")
 	flags.Float64Var(&farm.Unequal, "unequal", farm.Unequal, "a trunk's paths differ in rate by up to this `factor`")
 	flags.DurationSliceVar(&farm.RoundTrips, "rtt", farm.RoundTrips, "round trips, dealt in turn to the pairs of sites")

@@ -57,6 +57,7 @@ func command() *cobra.Command {
 	f.Float64Var(&o.mbit, "mbit", n.Rate/1e6, "Mbit/s of the mean path")
 	f.Float64Var(&n.Unequal, "unequal", n.Unequal, "the most by which the fastest path exceeds the slowest, as a factor")
 	f.DurationVar(&n.Queue, "queue", n.Queue, "the longest wait on a path")
+	f.DurationVar(&n.Jitter, "jitter", 0, "the most that a path adds to a datagram's delay, each way")
 	f.Float64Var(&n.Loss, "loss", n.Loss, "the share of datagrams lost by chance")
 	f.DurationSliceVar(&n.RoundTrips, "rtt", n.RoundTrips, "round trips between sites 0 and 1, 0 and 2, 1 and 2; one serves for all")
 	f.Float64Var(&o.localMbit, "local-mbit", 0, "if set, hosts use their own site's filers too, over paths of this rate")

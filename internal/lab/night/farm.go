@@ -169,7 +169,7 @@ func (f *farm) shapeTrunks() error {
 			if t.From == t.To {
 				d = lab.Both
 			}
-			p := lab.Path{Rate: lab.Rate(f.slowed(t, path, rate) * framing), Queue: f.Farm.QueueOf(t), Delay: f.Farm.RoundTrip(t) / 2, Loss: f.Farm.Loss}
+			p := lab.Path{Rate: lab.Rate(f.slowed(t, path, rate) * framing), Queue: f.Farm.QueueOf(t), Delay: f.Farm.RoundTrip(t) / 2, Jitter: f.Farm.Jitter, Loss: f.Farm.Loss}
 			if err := f.lab.SetPath(number, d, p); err != nil {
 				return err
 			}

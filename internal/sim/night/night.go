@@ -120,7 +120,7 @@ func (f *farm) buildNetwork() {
 		var links []sim.Link
 		for i, rate := range f.Rates(t) {
 			delay := f.RoundTrip(t)/2 + f.Skew*time.Duration(i)/time.Duration(max(1, f.Paths-1))
-			links = append(links, sim.Link{Rate: rate, Delay: delay, Queue: f.QueueOf(t), Loss: f.Loss})
+			links = append(links, sim.Link{Rate: rate, Delay: delay, Jitter: f.Jitter, Queue: f.QueueOf(t), Loss: f.Loss})
 		}
 		f.trunks[t] = &trunk{sim.NewTrunk(links), links}
 		f.sites[t.From].Trunks[f.sites[t.To]] = f.trunks[t].Trunk

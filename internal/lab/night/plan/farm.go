@@ -26,6 +26,8 @@ type Farm struct {
 	Loss  float64       `json:"loss"`     // the share of datagrams that a path loses by chance
 	// Unequal is the most by which a trunk's fastest path may exceed its slowest, as a factor. 1 makes them equal.
 	Unequal float64 `json:"unequal"`
+	// Jitter is the most that a path adds at random to a datagram's delay, each way. It keeps the order.
+	Jitter time.Duration `json:"jitter_ns"`
 	// RoundTrips are dealt in turn to the pairs of sites: 0 and 1, 0 and 2, 1 and 2, 0 and 3, and so on.
 	RoundTrips []time.Duration `json:"round_trips_ns"`
 
@@ -75,6 +77,8 @@ func (f Farm) Validate() error {
 		return errors.New("the queues and the night's length must be above 0")
 	case !positive(f.Unequal) || f.Unequal < 1:
 		return fmt.Errorf("the fastest path is at least 1 times the slowest, not %v", f.Unequal)
+	case f.Jitter < 0:
+		return fmt.Errorf("jitter cannot be negative, as %v is", f.Jitter)
 	case math.IsNaN(f.Loss) || f.Loss < 0 || f.Loss >= 1:
 		return fmt.Errorf("loss is a share from 0 to below 1, not %v", f.Loss)
 	case len(f.RoundTrips) == 0 || slices.Min(f.RoundTrips) < 0:
