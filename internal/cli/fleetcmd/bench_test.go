@@ -1,88 +1,82 @@
 package fleetcmd
 
 import (
-	"flag"
+	"context"
 	"fmt"
+	"log"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"laneway/internal/fleet/admin"
 )
 
-var benchHosts = flag.Int("fleet.hosts", 900, "the size of the fleet in BenchmarkFleet")
-
-// BenchmarkFleet runs the authority and every host's agent in this process, so they share its cores.
+// BenchmarkFleet times each command until it returns, while -fleet.hosts real agents share the authority's cores. It reports the worst of each.
 func BenchmarkFleet(b *testing.B) {
-	for _, name := range []string{"SQLite", "PostgreSQL"} {
-		b.Run(name, func(b *testing.B) {
-			r := newRig(b)
-			r.log = slog.New(slog.DiscardHandler)
-			if name == "PostgreSQL" {
-				r.database = newDatabase(b)
-			}
-			r.serve().lighthouse()
-			hosts, joining := joinInCrowds(b, r)
-			eventually(b, func() error {
-				if time.Sleep(time.Second); slices.ContainsFunc(r.status().Hosts, func(h admin.HostStatus) bool { return !h.Online }) {
-					return fmt.Errorf("not all of %d hosts are online", len(hosts))
-				}
-				return nil
-			})
-			var inForce, confirmed, status, settings, log time.Duration // the worst of each
-			for b.Loop() {
-				lost, began := hosts[0], time.Now()
-				hosts = hosts[1:]
-				wantText(b, r.run("revoke", lost.cert().Name()), fmt.Sprintf("in force on %d of %[1]d hosts", len(hosts)+1))
-				confirmed = max(confirmed, time.Since(began))
-				for _, h := range hosts {
-					if inForce = max(inForce, h.current.Load().since.Sub(began)); h.admits(lost.cert()) {
-						b.Fatal("a host admits the revoked one")
-					}
-				}
-				began = time.Now()
-				r.run("status", "--json")
-				status = max(status, time.Since(began))
-				began = time.Now()
-				wantText(b, r.run("policy", r.withSettings(fmt.Sprintf("\nsettings: {tun: {mtu: %d}}", 1000+len(hosts)%400))), fmt.Sprintf("settings are in force on %d of", len(hosts)+1))
-				settings = max(settings, time.Since(began))
-				began = time.Now()
-				r.run("log")
-				log = max(log, time.Since(began))
-			}
-			for unit, d := range map[string]time.Duration{"s/crowd-of-joins": joining, "s/in-force": inForce, "s/confirmed": confirmed, "s/status": status, "s/settings": settings, "s/log": log} {
-				b.ReportMetric(d.Seconds(), unit)
-			}
-		})
-	}
+	benchEachDatabase(b, playAgents, func(b *testing.B, r *rig) {
+		generate(b, r.token("--uses", fmt.Sprint(*benchHosts), "--groups", "render"), func(string) {})
+		all := *benchHosts + 1
+		for want := fmt.Sprintf("%d of %[1]d hosts online", all); !strings.Contains(r.run("status"), want); {
+			time.Sleep(3 * time.Second)
+		}
+		worst, round := map[string]time.Duration{}, 0
+		timed := func(unit, want string, args ...string) {
+			time.Sleep(time.Second) // for the reports of the last
+			began := time.Now()
+			said := r.run(args...)
+			worst[unit] = max(worst[unit], time.Since(began))
+			wantText(b, said, want)
+		}
+		everywhere := fmt.Sprintf("in force on %d of %[1]d hosts", all)
+		for b.Loop() {
+			round++
+			name := fmt.Sprint("lost-", round)
+			h := r.add(name, "--groups", "admin").start()
+			timed("groups", "", "groups", name, "render")
+			timed("export", "blocklist", "export", name)
+			timed("replace", "", "token", "--replace", name)
+			h.stop()
+			timed("revoke", everywhere, "revoke", name)
+			timed("token", "", "token")
+			timed("status", "hosts online", "status")
+			timed("log", name, "log")
+			timed("report", "", "report", "--since", "12h")
+			timed("backup", "", "backup", filepath.Join(b.TempDir(), "backup"))
+			rules := r.withSettings(fmt.Sprintf("\nsettings: {tun: {mtu: %d}}", 1300+round))
+			timed("test", "are valid", "policy", "--test", rules)
+			timed("settings", fmt.Sprintf("settings are in force on %d of", all), "policy", rules)
+		}
+		timed("rotate-ca", "", "rotate-ca")
+		for unit, d := range worst {
+			b.ReportMetric(d.Seconds(), "s/"+unit)
+		}
+	})
 }
 
-// joinInCrowds joins 1,000 hosts at once, until there are enough, and then starts them. It returns the longest that a crowd took.
-func joinInCrowds(b *testing.B, r *rig) (hosts []*host, longest time.Duration) {
-	token := r.token("--uses", fmt.Sprint(*benchHosts))
-	memory, err := os.MkdirTemp("/dev/shm", "fleet") // as real hosts do not share a disk
-	check(b, err)
-	b.Cleanup(func() { os.RemoveAll(memory) })
+// playAgents joins some hosts, and then starts them.
+func playAgents(_ context.Context, b *testing.B, token string) {
+	r := &rig{t: b, ahead: new(atomic.Int64), log: slog.New(slog.DiscardHandler)}
+	var hosts []*host
+	var joins errgroup.Group
+	joins.SetLimit(500)
 	for i := range *benchHosts {
-		hosts = append(hosts, &host{rig: r, dir: filepath.Join(memory, fmt.Sprint(i))})
+		h := &host{rig: r, dir: filepath.Join(os.TempDir(), fmt.Sprint(i))}
+		hosts = append(hosts, h)
+		joins.Go(func() error {
+			if err := h.tryJoin(token, "--name", generatedName(i)); err != nil {
+				return err
+			}
+			return h.load()
+		})
 	}
-	for crowd := range slices.Chunk(hosts, 1000) {
-		var joins errgroup.Group
-		began := time.Now()
-		for _, h := range crowd {
-			joins.Go(func() error { return h.tryJoin(token) })
-		}
-		check(b, joins.Wait())
-		longest = max(longest, time.Since(began))
+	if err := joins.Wait(); err != nil {
+		log.Fatal(err)
 	}
 	for _, h := range hosts {
-		check(b, h.load())
 		h.launch()
 	}
-	return hosts, longest
 }
