@@ -87,8 +87,9 @@ type Agent struct {
 	// notACopy says that the state directory has been looked at, and shows no sign of having been restored.
 	notACopy atomic.Bool
 
-	// lastAnswered is when the latest Sync that has succeeded was sent.
+	// lastAnswered is when the latest Sync that has succeeded was sent, and answered says that one has ended.
 	lastAnswered atomic.Pointer[time.Time]
+	answered     chan struct{}
 
 	// stray is the last policy from a peer that has not come into force, as one from another copy of the authority's database does not.
 	stray atomic.Pointer[policy.Signed]
@@ -118,7 +119,7 @@ func New(o Options) *Agent {
 	return &Agent{
 		Options: o, inbox: make(chan gossip.Message, maxQueued), pinged: make(chan netip.Addr, maxPinged),
 		synced: make(chan struct{}, 1), changed: make(chan struct{}, 1), written: make(chan struct{}, 1),
-		unsettled: make(chan struct{}, 1), tuned: make(chan struct{}, 1),
+		unsettled: make(chan struct{}, 1), tuned: make(chan struct{}, 1), answered: make(chan struct{}, 1),
 		status: Status{Freshness: freshness, Holds: freshness <= gossip.Waiting}, directing: rate.NewLimiter(directionsRate, directionsRate),
 	}
 }

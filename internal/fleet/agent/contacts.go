@@ -14,6 +14,8 @@ import (
 const (
 	// contactGap is the pause between two attempts at one contact.
 	contactGap = 500 * time.Millisecond
+	// standingTime is how long the standing request has for an answer. New settings may have broken only its connection.
+	standingTime = trialTime / 2
 	// otherWitnesses is how many peers are pinged beside the lighthouses.
 	otherWitnesses = 3
 )
@@ -44,22 +46,22 @@ func (a *Agent) awaitContacts(ctx context.Context, wanted contacts, limit time.D
 	defer cancel()
 	var both sync.WaitGroup
 	began := time.Now()
-	both.Go(func() { // a whole fleet's new connections may be too many for it
-		made.authority = wanted.authority && (persist(ctx, a.authorityAnswers) || a.answeredSince(began))
+	both.Go(func() {
+		made.authority = wanted.authority && persist(ctx, func(ctx context.Context) bool { return a.authorityAnswers(ctx, began) })
 	})
 	both.Go(func() { made.peer = wanted.peer && persist(ctx, a.peerAnswers) })
 	both.Wait()
 	return made
 }
 
-// surveyContacts returns those that the host has. It does not wait for an authority that its standing request has lost too.
-func (a *Agent) surveyContacts(ctx context.Context) (made contacts) {
+// surveyContacts returns those that the host has had since some time. It does not wait for an authority that its standing request has lost too.
+func (a *Agent) surveyContacts(ctx context.Context, since time.Time) (made contacts) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
 	var both sync.WaitGroup
 	both.Go(func() {
 		persist(ctx, func(ctx context.Context) bool {
-			made.authority = a.authorityAnswers(ctx)
+			made.authority = a.authorityAnswers(ctx, since)
 			return made.authority || isUnreachable(a.Status().Authority)
 		})
 	})
@@ -78,7 +80,21 @@ func persist(ctx context.Context, attempt func(context.Context) bool) bool {
 	return false
 }
 
-func (a *Agent) authorityAnswers(ctx context.Context) bool {
+// authorityAnswers goes by the standing request while it can, since a whole fleet's new connections would swamp the authority.
+func (a *Agent) authorityAnswers(ctx context.Context, since time.Time) bool {
+	for late := time.After(standingTime - time.Since(since)); !a.answeredSince(since) && a.Status().Authority == nil; {
+		select {
+		case <-a.answered:
+			continue
+		case <-late:
+		case <-ctx.Done():
+		}
+		break
+	}
+	return a.answeredSince(since) || a.authorityConnects(ctx) || a.answeredSince(since)
+}
+
+func (a *Agent) authorityConnects(ctx context.Context) bool {
 	state, cfg, _ := a.Daemon.InForce()
 	client := protocol.NewClient(state.dialer(cfg, a.Network, a.authorities))
 	defer client.Close()

@@ -140,6 +140,7 @@ func (a *Agent) noteAnswer(err error) {
 	if err == nil || protocol.IsForbidden(err) {
 		a.shutOut.Store(err != nil)
 	}
+	signal(a.answered)
 }
 
 // request makes one Sync, and hands back whatever the authority asks for. It also returns the policy that it has shown.

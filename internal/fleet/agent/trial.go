@@ -56,8 +56,9 @@ func (a *Agent) resumeTrial(ctx context.Context, t *tuning) {
 
 // try puts new settings in force, and undoes them if they cost the host a contact.
 func (a *Agent) try(ctx context.Context, t *tuning, wanted config.Shared) {
-	sleep(ctx, rand.N(noticeTime)) // which spreads a fleet's new connections
-	had := a.surveyContacts(ctx)
+	began := time.Now()
+	sleep(ctx, rand.N(noticeTime)) // which spreads a fleet's pings and requests
+	had := a.surveyContacts(ctx, began)
 	sleep(ctx, noticeTime)
 	if state, _, _ := a.Daemon.InForce(); !maps.Equal(wanted, state.wantedSettings()) || had == (contacts{}) { // with none, it could not tell
 		return
