@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"laneway/internal/api"
 	"laneway/internal/config"
@@ -64,7 +65,18 @@ func (c *inForce) describeSettings() protocol.Settings {
 			s.NeedRestart = append(s.NeedRestart, key)
 		}
 	}
+	for _, failure := range c.turnedDown {
+		if slices.ContainsFunc(m.state.Settings().Keys(), func(key string) bool { return sectionOf(key) == sectionOf(failure) && !slices.Contains(s.Own, key) }) {
+			s.Failed = append(s.Failed, shorten(failure))
+		}
+	}
 	return s
+}
+
+// sectionOf takes a key, or a message that begins with one.
+func sectionOf(key string) string {
+	section, _, _ := strings.Cut(key, ".")
+	return section
 }
 
 // settingsStatus returns nil if the host has no settings from its fleet.

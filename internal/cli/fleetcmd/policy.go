@@ -26,7 +26,7 @@ func policyCommand() *cobra.Command {
 		Long: `With no FILE, print the rules that all hosts share. With one, or - for standard input, check it and
 put it in their place. A file with a mistake, or one that would cut the hosts off, changes nothing.
 
-Each host tries new settings, and undoes them if they cut it off. The command waits for that, and exits 1 if any has.`,
+Each host tries new settings, and undoes them if they cut it off. The command waits for that, and exits 1 if any has, or cannot apply one.`,
 		Example: `  laneway fleet policy >rules.yml
   laneway fleet policy --test rules.yml
   laneway fleet policy rules.yml
@@ -120,11 +120,13 @@ func (f *fleet) listEffects(c *admin.RulesChange) {
 	f.say("The change touches %s.", units.Count(len(c.Touched), "host"))
 }
 
-// tellOfTrials fails if a host has not kept its new settings.
+// tellOfTrials fails if a host has not kept all of its new settings.
 func (f *fleet) tellOfTrials(hosts []admin.HostStatus) error {
-	var applied, rejected int
+	var applied, failed, rejected int
 	for _, h := range hosts {
 		switch s := h.Settings; {
+		case s != nil && len(s.Failed) > 0:
+			failed++
 		case s == nil, s.State == protocol.SettingsApplied:
 			applied++
 		case s.State == protocol.SettingsRefused, s.State == protocol.SettingsUndone:
@@ -135,6 +137,9 @@ func (f *fleet) tellOfTrials(hosts []admin.HostStatus) error {
 	f.listSettings(hosts, maxNamed)
 	if rejected > 0 {
 		return fmt.Errorf("%s kept the earlier settings: correct the file, or run 'laneway fleet policy --revert'", units.Count(rejected, "host"))
+	}
+	if failed > 0 {
+		return fmt.Errorf("%s took only part of the settings: correct the file, or remove the cause there and run 'laneway reload'", units.Count(failed, "host"))
 	}
 	return nil
 }

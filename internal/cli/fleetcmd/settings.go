@@ -14,6 +14,8 @@ func settingsCell(s *protocol.Settings) string {
 	switch {
 	case s == nil:
 		return ""
+	case len(s.Failed) > 0:
+		return "failed"
 	case len(s.NeedRestart) > 0:
 		return "needs restart"
 	case len(s.Own)+len(s.Unknown) > 0:
@@ -38,7 +40,7 @@ func departures(s *protocol.Settings) (ways []string) {
 		return []string{"Does not apply settings, as it runs Nebula, has not joined or is too old"}
 	case protocol.SettingsApplied:
 	}
-	for what, keys := range map[string][]string{"Has its own ": s.Own, "Is too old for ": s.Unknown, "Needs a restart for ": s.NeedRestart} {
+	for what, keys := range map[string][]string{"Has its own ": s.Own, "Is too old for ": s.Unknown, "Needs a restart for ": s.NeedRestart, "Has failed at ": s.Failed} {
 		for _, key := range keys {
 			ways = append(ways, what+key)
 		}

@@ -21,4 +21,6 @@ type Settings struct {
 	Own         []string `json:"own,omitempty"`
 	Unknown     []string `json:"unknown,omitempty"`
 	NeedRestart []string `json:"need_restart,omitempty"`
+	// Failed says what its kernel has turned down, such as a port that is taken. The rest is in force.
+	Failed []string `json:"failed,omitempty"`
 }
