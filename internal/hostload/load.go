@@ -19,6 +19,8 @@ const (
 	period = time.Second
 	// idleCPU is the CPU time in a period below which the daemon carries too little to be worth measuring.
 	idleCPU = 5 * time.Millisecond
+	// lateTick is the delay of its own timer from which it may only be kept from using more.
+	lateTick = 50 * time.Millisecond
 	// A reading takes a millisecond or more. Unless somebody asks, the next waits until the daemon has used readingRatio times as much, or for maxPeriod.
 	readingRatio = 100
 	maxPeriod    = 10 * time.Second
@@ -67,12 +69,12 @@ func (g *Gauge) Run(ctx context.Context, socketDrops func() uint64, supers func(
 	g.mu.Lock()
 	g.socketDrops, g.supers, g.before = socketDrops, supers, nil
 	g.mu.Unlock()
-	defer g.step(0) // so that Refresh reads no counters that have gone
+	defer func() { g.mu.Lock(); g.rest(); g.mu.Unlock() }() // so that Refresh reads no counters that have gone
 	used := cpuTime()
 	for tick := time.Tick(period); ; {
 		select {
-		case <-tick:
-			g.step(cpuTime() - used)
+		case due := <-tick:
+			g.step(cpuTime()-used, time.Since(due))
 			used = cpuTime() // measuring must not count as being busy
 		case <-ctx.Done():
 			return
@@ -80,17 +82,21 @@ func (g *Gauge) Run(ctx context.Context, socketDrops func() uint64, supers func(
 	}
 }
 
-// step follows a period in which the daemon has used so much CPU.
-func (g *Gauge) step(used time.Duration) {
+// step follows a period in which the daemon has used so much CPU, and which has ended so late.
+func (g *Gauge) step(used, late time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch b := g.before; {
-	case used < idleCPU:
-		g.before = nil
-		g.latest.Store(nil)
+	case used < idleCPU && late < lateTick && (b == nil || !b.starvedSince()):
+		g.rest()
 	case b == nil || b.due(cpuTime(), time.Now()):
 		g.measure()
 	}
+}
+
+func (g *Gauge) rest() {
+	g.before = nil
+	g.latest.Store(nil)
 }
 
 func (g *Gauge) measure() {
@@ -112,6 +118,11 @@ type reading struct {
 	cores              cores
 	// cost is the CPU time that it took.
 	cost time.Duration
+}
+
+// starvedSince tells a daemon that gets almost no CPU from one that wants none.
+func (r *reading) starvedSince() bool {
+	return (waitTime() - r.waited).Seconds() >= starvedWait*max(time.Since(r.at), period).Seconds()
 }
 
 // due reports whether the next is, once the daemon has used so much CPU in all.

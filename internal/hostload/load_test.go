@@ -9,20 +9,33 @@ func TestALightHostIsMeasuredRarelyUnlessAsked(t *testing.T) {
 	readings := 0
 	g := &Gauge{socketDrops: func() uint64 { readings++; return 0 }, supers: func() (count, bytes uint64) { return 0, 0 }}
 	g.SetLinks(nil)
-	g.step(idleCPU)
+	g.step(idleCPU, 0)
 	g.before.at, g.before.cost = g.before.at.Add(-2*period), time.Minute
-	if g.step(idleCPU); readings != 1 {
+	if g.step(idleCPU, 0); readings != 1 {
 		t.Errorf("%d readings before the first was paid for", readings)
 	}
 	if g.Refresh(); readings != 2 || g.latest.Load() == nil {
 		t.Errorf("%d readings once it was asked", readings)
 	}
 	g.before.at, g.before.cost = g.before.at.Add(-maxPeriod), time.Minute
-	if g.step(idleCPU); readings != 3 {
+	if g.step(idleCPU, 0); readings != 3 {
 		t.Errorf("%d readings after the longest wait", readings)
 	}
-	g.step(0)
+	g.before.waited += time.Hour // whatever this machine's load
+	g.step(0, 0)
 	if g.Refresh(); readings != 3 || g.latest.Load() != nil {
 		t.Errorf("%d readings of an idle host", readings)
+	}
+}
+
+func TestAStarvedHostDoesNotPassForIdle(t *testing.T) {
+	g := &Gauge{socketDrops: func() uint64 { return 0 }, supers: func() (count, bytes uint64) { return 0, 0 }}
+	g.SetLinks(nil)
+	if g.step(0, lateTick); g.before == nil {
+		t.Fatal("one whose timer is late is not measured")
+	}
+	g.before.at, g.before.waited = g.before.at.Add(-maxPeriod), g.before.waited-time.Hour
+	if g.step(0, 0); g.Load().CPUWait < 1 {
+		t.Errorf("one that has only waited has %+v", g.Load())
 	}
 }
