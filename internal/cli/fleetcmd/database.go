@@ -48,6 +48,21 @@ func (f *fleet) setUp(chosen string) (*keyring.Keyring, *store.Trust, error) {
 	return keys, trust, nil
 }
 
+// refill is for a PostgreSQL that has been emptied under a running authority. It does what a start would, and the ledgers bring the rest.
+func (f *fleet) refill() error {
+	if err := errors.Join(f.readManifest(), f.Store.Migrate(f.ctx)); err != nil {
+		return err
+	}
+	keys, ca, err := f.keys()
+	if err == nil {
+		err = f.moveToPostgres(keys, false)
+	}
+	if err == nil {
+		_, err = f.found(keys, ca, true)
+	}
+	return err
+}
+
 // trust fails if the database is empty, or another fleet's.
 func (f *fleet) trust(keys *keyring.Keyring) (*store.Trust, error) {
 	trust, err := store.Read(f.ctx, f.Store, (*store.Tx).Trust)

@@ -144,3 +144,19 @@ func TestABackupFromBeforeTheMoveLearnsOfIt(t *testing.T) {
 	r.serve()
 	noneLost()
 }
+
+func TestARunningAuthorityFillsAnEmptiedPostgres(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.database = newDatabase(t)
+	r.serve().lighthouse()
+	r.stop()
+	background(t, func(ctx context.Context) { _, _ = laneway(ctx, "fleet", "serve", "--dir", r.dir, "--listen", r.listen) })
+	noneLost := changeAfterBackup(t, r, func() {})
+	check(t, postgres.Exec(r.database, "SELECT FROM head FOR UPDATE; DROP SCHEMA public CASCADE; CREATE SCHEMA public"))
+	eventually(t, func() error { _, err := r.try("policy"); return err })
+	noneLost()
+
+	check(t, postgres.Exec(r.database, "INSERT INTO head TABLE head"))
+	r.refuses("a dump has been loaded over", "token")
+}

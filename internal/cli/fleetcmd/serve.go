@@ -126,8 +126,15 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 }
 
 func (f *fleet) followDirectory(keys *keyring.Keyring, log *slog.Logger) {
-	for last := ""; ; {
-		if err := errors.Join(f.importDirectory(), f.updateCA(keys)); err != nil && f.ctx.Err() == nil && err.Error() != last {
+	for last, wasEmpty := "", false; ; {
+		var err error
+		isEmpty := f.manifest.Database != "" && f.Store.IsEmpty(f.ctx)
+		if isEmpty && wasEmpty { // once may be a dump that is being loaded
+			log.Warn("The database has been emptied, so the authority fills it again, and catches up before it signs")
+			err = f.refill()
+		}
+		wasEmpty = isEmpty
+		if err := errors.Join(err, f.importDirectory(), f.updateCA(keys)); err != nil && f.ctx.Err() == nil && err.Error() != last {
 			log.Error("Cannot keep the directory and the database in step", "error", err)
 			last = err.Error()
 		}

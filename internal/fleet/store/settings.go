@@ -31,7 +31,7 @@ const (
 )
 
 // ErrEmpty says that no authority has yet set the database up.
-var ErrEmpty = errors.New("the fleet's database is empty: start 'laneway fleet serve', or restart it if it is running")
+var ErrEmpty = errors.New("the fleet's database is empty: start 'laneway fleet serve', or if it is running, give it 10 s to fill that")
 
 // Trust is the fleet's identity and its CAs.
 type Trust struct {

@@ -102,14 +102,25 @@ func Open(ctx context.Context, location string) (_ *Store, err error) {
 		return nil, err
 	}
 	s.db.SetMaxIdleConns(maxReaders + maxReadersAhead + 1)
-	if err := s.migrate(ctx); err != nil {
+	if err := s.Migrate(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", name, explainTLS(err)), s.Close())
 	}
 	return s, nil
 }
 
-// migrate brings the database to the latest format. It waits for no writer if there is nothing to do.
-func (s *Store) migrate(ctx context.Context) error {
+// IsEmpty reports whether the database answers, and has no fleet. It may have no tables either.
+func (s *Store) IsEmpty(ctx context.Context) bool {
+	return errors.Is(s.transact(ctx, reading, func(tx *Tx) error {
+		if heads, err := one[int](tx, s.countHeads); err != nil || heads == 0 {
+			return cmp.Or(err, ErrEmpty)
+		}
+		_, err := tx.Trust()
+		return err
+	}), ErrEmpty)
+}
+
+// Migrate brings the database to the latest format. It waits for no writer if there is nothing to do.
+func (s *Store) Migrate(ctx context.Context) error {
 	steps := []string{schema + `INSERT INTO head VALUES (1, 0);`, roundsSchema}
 	var format int
 	readFormat := func(tx *Tx) (err error) {
@@ -181,10 +192,17 @@ func Read[T any](ctx context.Context, s *Store, f func(*Tx) (T, error)) (value T
 	return value, err
 }
 
+// errMixed keeps a dump's old rows from passing for part of what has been rebuilt from the ledgers.
+var errMixed = errors.New("a dump has been loaded over the fleet's database, which was not empty: drop its tables, or load the dump again with 'pg_restore --clean'")
+
 func withHead(query string, f func(*Tx) error) func(*Tx) error {
 	return func(tx *Tx) error {
-		if err := tx.each(func(rows *sql.Rows) error { return rows.Scan(&tx.head, &tx.server) }, query); err != nil {
+		heads := 0
+		if err := tx.each(func(rows *sql.Rows) error { heads++; return rows.Scan(&tx.head, &tx.server) }, query); err != nil {
 			return err
+		}
+		if heads > 1 {
+			return errMixed
 		}
 		return f(tx)
 	}
