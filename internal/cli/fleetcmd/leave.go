@@ -22,7 +22,7 @@ func Leave() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "leave",
 		Short: "Take this ephemeral host out of its fleet, for good",
-		Long: `Have the authority block this host's certificates, and free its name. Its address comes free as they expire.
+		Long: `Have the authority block this host's certificates, and free its name and address.
 ` + configFile + `, which has the key, is then renamed, so that the machine can join again as a new host.
 
 Any other host is taken out by 'laneway fleet revoke' at the authority.`,

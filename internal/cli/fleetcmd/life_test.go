@@ -55,6 +55,8 @@ func TestWhatCannotBeReplaced(t *testing.T) {
 	}
 	r.refuses("groups replace", "token", "--replace", "pc", "--groups", "admin")
 	r.refuses("replace uses", "token", "--replace", "pc", "--uses", "2")
+	r.stop()
+	r.serve().token("--replace", "pc") // which waits for the authority to catch up
 }
 
 func TestAGuestEnds(t *testing.T) {
@@ -163,4 +165,32 @@ func TestASpotHostLeaves(t *testing.T) {
 			t.Error("the old key has taken the new host out")
 		}
 	})
+}
+
+func TestAFullNetworkGivesOutTheAddressesOfHostsThatHaveLeft(t *testing.T) {
+	onEachDatabase(t, func(t *testing.T, r *rig) {
+		north, token := r.lighthouse(), r.token("--ephemeral", "--uses", "10")
+		spots := map[string]*host{}
+		for _, name := range []string{"a", "b", "c", "d", "revoked"} {
+			spots[name] = r.newHost().join(token, "--name", name)
+		}
+		r.run("revoke", "revoked")
+		backup := r.backUp()
+		for _, name := range []string{"b", "a"} {
+			r.must("leave", "--dir", spots[name].dir)
+		}
+		for _, name := range []string{"b", "a"} {
+			next, old := r.newHost().join(token, "--name", name), spots[name].cert()
+			if addrOf(next.cert()) != addrOf(old) {
+				t.Errorf("%s has %v, and not the address that has been vacant longest", name, addrOf(next.cert()))
+			}
+			north.await("rid of the old key alone", func() bool { return !north.admits(old) && north.admits(next.cert()) })
+		}
+		r.restore(backup).serve()
+		wantError(t, r.newHost().tryJoin(token), "no address left")
+		if row := r.row("a"); !row.Joined || row.Revoked {
+			t.Errorf("after a restore the new holder is %+v", row)
+		}
+		wantText(t, r.run("revoke", addrOf(spots["a"].cert()).String()), "Revoked a")
+	}, "--network", "10.42.0.0/29")
 }

@@ -40,6 +40,11 @@ func (a Admin) NewToken(ctx context.Context, grant *store.Token) (token protocol
 	if token, err = a.PublicToken(ctx); err != nil {
 		return token, err
 	}
+	if grant.Replaces != "" {
+		if err := a.AwaitSigning(ctx); err != nil {
+			return token, err
+		}
+	}
 	a.successor = store.AnySuccessor  // and a token that is lost admits nobody
 	_, _ = rand.Read(token.Secret[:]) // it never fails
 	grant.Hash = protocol.TokenHash(token.Secret[:])

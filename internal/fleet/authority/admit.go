@@ -144,7 +144,7 @@ func (a *authority) enrol(tx *store.Tx, h *store.Host, trust *store.Trust, e *ed
 	return nil
 }
 
-// lease finds the highest free address. "laneway init" gives out the lowest, and knows nothing of the database.
+// lease finds the highest free address, or else one that a host has left. "laneway init" gives out the lowest, and knows nothing of the database.
 func (a *authority) lease(tx *store.Tx, network netip.Prefix, rules *policy.Rules) (netip.Addr, error) {
 	told, err := tx.Hearsay()
 	if err != nil {
@@ -169,6 +169,14 @@ func (a *authority) lease(tx *store.Tx, network netip.Prefix, rules *policy.Rule
 			a.leaseFrom.Store(&addr)
 			return addr, nil
 		}
+	}
+	// These come last, since a peer that lacks the blocklist would take the old key for the address's.
+	vacated, err := tx.VacatedAddresses()
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	if i := slices.IndexFunc(vacated, func(addr netip.Addr) bool { return network.Contains(addr) && !encumbered(addr) }); i >= 0 {
+		return vacated[i], nil
 	}
 	return netip.Addr{}, protocol.Refuse(http.StatusConflict, "network %s has no address left", network)
 }

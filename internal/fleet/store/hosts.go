@@ -50,6 +50,16 @@ func (tx *Tx) HostsAtAny(networks []netip.Prefix) (all []*Host, err error) {
 	return all, nil
 }
 
+// VacatedAddresses returns those of which every holder has left, with the longest vacant first.
+func (tx *Tx) VacatedAddresses() (all []netip.Addr, err error) {
+	keys, err := column[[]byte](tx, `SELECT address FROM addresses JOIN hosts ON host = id WHERE address IN (SELECT address FROM addresses JOIN blocked USING (host))
+		GROUP BY address HAVING min(CASE WHEN body LIKE '%"left":true%' THEN 1 ELSE 0 END) = 1 ORDER BY max(seq)`)
+	for _, key := range keys {
+		all = append(all, netip.AddrFrom16([16]byte(key)).Unmap())
+	}
+	return all, err
+}
+
 // Lighthouses returns the hosts that the rules name as such, but for revoked ones. Of several keys at one address
 // it returns the one in use, or while that has yet to store the ledger, the last that did.
 func (tx *Tx) Lighthouses() (all []*Host, err error) {
