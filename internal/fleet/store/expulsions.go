@@ -42,8 +42,9 @@ func (tx *Tx) Expulsions(trust *Trust) (all []policy.Expulsion, successors []str
 	if err := cmp.Or(err, hearsayErr); err != nil || len(all) == 0 {
 		return nil, nil, err
 	}
+	// For a plain UNION, SQLite reads every host's names and addresses in order.
 	sharing, err := bodies[Host](tx, latest+`SELECT body FROM hosts WHERE id IN (
-		SELECT b.host FROM expelled JOIN names a ON a.host = expelled.id JOIN names b ON b.name = a.name AND b.host <> a.host UNION
+		SELECT b.host FROM expelled JOIN names a ON a.host = expelled.id JOIN names b ON b.name = a.name AND b.host <> a.host UNION ALL
 		SELECT b.host FROM expelled JOIN addresses a ON a.host = expelled.id JOIN addresses b ON b.address = a.address AND b.host <> a.host)
 		ORDER BY id`, policy.MaxExpulsions)
 	if err != nil {

@@ -88,6 +88,16 @@ func (tx *Tx) HostsInUse() ([]*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	keys, most := map[Machine]int{}, 0
+	for _, h := range all {
+		if !h.ShutOut() {
+			keys[h.Machine()]++
+			most = max(most, keys[h.Machine()])
+		}
+	}
+	if most < 2 { // which spares reading every report
+		return all, nil
+	}
 	reports, err := tx.Reports(time.Now())
 	compare, inUse := byUse(reports), map[Machine]*Host{}
 	for _, h := range all {
