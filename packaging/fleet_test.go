@@ -13,7 +13,7 @@ import (
 // codeUnder returns the blocks of code under a heading of the manual.
 func codeUnder(t *testing.T, page, heading string) (blocks []string) {
 	t.Helper()
-	_, section, _ := strings.Cut(read(t, "../docs/"+page), "\n## "+heading+"\n")
+	_, section, _ := strings.Cut(read(t, "../docs/"+page), "# "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	for _, m := range regexp.MustCompile("(?s)```\\w+\n(.*?)```").FindAllStringSubmatch(section, -1) {
 		blocks = append(blocks, m[1])
