@@ -34,8 +34,8 @@ var changes = []string{
 	"rule add pref 20 to P table 1N", "rule add pref 20 to P prohibit", "rule delete pref 20", "rule delete pref 20",
 }
 
-// inIPv6 rewrites the commands and addresses of this file.
-var inIPv6 = strings.NewReplacer("-4", "-6", "0.0.0.0", "::", "203.0.113.", "2001:db8::", "10.", "fd0", ".0.1/24", "::1/64 nodad", ".0.", "::", "/24", "/64", "/32", "/128")
+// inIPv6 rewrites the commands and addresses of this file. Without nodad, an address would become usable at any time during the checks.
+var inIPv6 = strings.NewReplacer("-4", "-6", "0.0.0.0", "::", "203.0.113.", "2001:db8::", "10.", "fd0", ".0.1/24", "::1/64 nodad", ".0.", "::", "/24", "/64", "/32", "/128 nodad")
 
 // No event is heard here. A Set is renewed only if the interfaces differ, or if it finds itself stale.
 func TestRandomChangesToTheRoutes(t *testing.T) {

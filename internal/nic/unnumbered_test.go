@@ -151,7 +151,7 @@ func TestAnUnnumberedLinkBehindTheKernelsChoice(t *testing.T) {
 		onLo     = "address add 10.9.0.1/32 dev lo; -4 route add default metric 10 via inet6 fe80::1 dev eth0; "
 		numbered = "address add 10.0.0.1/24 dev eth0; route add default metric 10 via 10.0.0.254; "
 		second   = "-4 route add default metric 200 via inet6 fe80::1 dev eth1"
-		inIPv6   = "address add fd09::1/128 dev lo; route add default metric 10 via fe80::1 dev eth0; route add default metric 200 via fe80::1 dev eth1"
+		inIPv6   = "address add fd09::1/128 dev lo nodad; route add default metric 10 via fe80::1 dev eth0; route add default metric 200 via fe80::1 dev eth1"
 	)
 	for name, c := range map[string]struct {
 		commands, peer, want string

@@ -41,6 +41,8 @@ Such a path now keeps its place among those to be proved, and a turn is taken fo
 ## Faults of the tests
 
 - **`TestUpgradeIsInterruptedAtEachStep`** once killed a daemon before the load had bound its sockets to that daemon's address. It now waits for the load to flow.
+- **`TestMounts`** failed a full run with `close the lab: exit status 1`. Killing `unshare` only signals Samba, whose children still wrote as their directory was removed. The server is now itself the first process of its PID namespace, which the kernel reaps last. A test with eight busy writers failed so before, and passes 100 runs of 100.
+- **`TestRandomChangesToTheRoutes`** failed 5 of 40 runs on busy cores. An IPv6 address is tentative until a kernel worker has run, even on loopback, so the kernel's choice of source changed between two of the test's questions. With `nodad` it failed none of 40. No check was changed.
 
 ## What is left
 
