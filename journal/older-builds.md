@@ -4,7 +4,7 @@
 Workarounds had been tried for three, and did other harm. Two cures of other bugs had been undone for their sake:
 [a renewal on long paths](bugs/renewal-crowds-flows-onto-the-base.md), and [a narrow hop across an upgrade](bugs/upgrade-forgets-a-narrow-hop.md).
 
-**Decision.** One older build counts: da8302b, which `binaries.LastRelease` names. It keeps its lanes with this one, and they hand over both ways.
+**Decision.** One older build counts: the last release, which `binaries.LastRelease` names. That was then da8302b. It keeps its lanes with this one, and they hand over both ways.
 
 | Deleted | It was for |
 |---|---|

@@ -73,7 +73,7 @@ var laneway = sync.OnceValues(func() (string, error) {
 })
 
 // LastRelease is the commit of the Laneway that this one must keep lanes with, and take over from.
-const LastRelease = "74acca17"
+const LastRelease = "e3a2b90a"
 
 // Released builds ./cmd/laneway as it was at a commit of this repository, and returns its path.
 func Released(commit string) (string, error) {
