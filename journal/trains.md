@@ -117,4 +117,7 @@ Such a copy is late, which passes for reordering, so the base learnt to wait 100
 
 **It can come back.** In 2 of 14 later runs on a busy VM, nine pings in ten took up to 117 to 121 ms again, and went on so for the rest of the run. The others had 21 to 52 ms.
 The one of the two whose counters were read had dropped 11 datagrams as `late`, where the others had 0 or 1. So something still comes late now and then, `Sequencer.Regret` raises the base's wait to 100 ms, and that is halved only after 30 s. What came late was not traced.
-A copy of a lost tail cannot be told from an overtaken original. A cure might let the wait fall when many gaps in a row have waited in vain.
+A copy of a lost tail cannot be told from an overtaken original.
+
+So a wait above 8 ms is now halved once six in a row have saved nothing. Waits that overlap count as one, so one overflow changes nothing. From 100 ms it is back at 12 in about a second of frequent loss.
+A path that does reorder then loses a late datagram only where it loses over six for each that it reorders.

@@ -18,6 +18,9 @@ const (
 	maxHold = 100 * time.Millisecond
 	// holdMemory is how long a hold lasts unused before it is halved.
 	holdMemory = 30 * time.Second
+	// One above minHold is also halved once vainWaits in a row have saved nothing. A repeated tail passes for an overtaken
+	// datagram, and where loss is frequent the hold that it leaves would delay every flow.
+	vainWaits = 6
 	// maxWaiting keeps what is waited for inside the replay window.
 	maxWaiting = WindowSize - 256
 )
@@ -45,6 +48,9 @@ type Sequencer[T any] struct {
 	needed  mono.Time // when hold last saved a datagram
 	skipped mono.Time // when a gap was last given up
 	lost    uint64
+	// vain counts the waits since needed, of which the last ended at counted. Those that overlap are one.
+	vain    int
+	counted mono.Time
 	// unbroken is where the last gap that was given up ends.
 	unbroken uint64
 	// A gap that is seen before briefUntil is waited at until nothing has come to fill it for brief, if that is longer than hold.
@@ -126,6 +132,7 @@ func (s *Sequencer[T]) Pop(now mono.Time) (item T, ok bool) {
 			return item, false
 		}
 		s.skip(head.seq, now)
+		s.waitedInVain(head.since, now)
 	}
 	s.next = head.seq + 1
 	s.waiting[0] = waiter[T]{}
@@ -141,6 +148,19 @@ func (s *Sequencer[T]) skip(to uint64, now mono.Time) {
 		if s.hold /= 2; s.hold < minHold {
 			s.hold = 0
 		}
+	}
+}
+
+// waitedInVain follows a gap that has been given up, and was first seen at since.
+func (s *Sequencer[T]) waitedInVain(since, now mono.Time) {
+	if s.needed > s.counted {
+		s.vain = 0
+	}
+	if s.hold <= minHold || since < s.counted {
+		return
+	}
+	if s.vain, s.counted = s.vain+1, now; s.vain == vainWaits {
+		s.hold, s.vain = max(s.hold/2, minHold), 0
 	}
 }
 

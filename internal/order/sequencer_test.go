@@ -111,6 +111,31 @@ func TestSequencerWaitsLongOnlyWhileThePathReorders(t *testing.T) {
 	}
 }
 
+func TestSequencerSoonGivesUpALongHoldThatSavesNothing(t *testing.T) {
+	l := newLeg(100 * ms)
+	for seq := uint64(1); seq < 300; seq += 2 {
+		l.arrive(seq)
+		l.wait(10 * ms)
+	}
+	if l.Hold() > 13*ms {
+		t.Errorf("hold is %v after 1.5 s of frequent loss", l.Hold())
+	}
+}
+
+func TestSequencerKeepsAHoldThatSavesSomeBesideLoss(t *testing.T) {
+	l := newLeg(80 * ms)
+	for seq := uint64(0); seq < 400; seq += 2 {
+		l.arrive(seq + 1)
+		if l.wait(60 * ms); seq%8 == 0 {
+			l.arrive(seq)
+		}
+		l.wait(100 * ms)
+	}
+	if len(l.late) > 0 {
+		t.Errorf("%d came late, and the hold is %v", len(l.late), l.Hold())
+	}
+}
+
 func TestSequencerHoldsLessThanAWindow(t *testing.T) {
 	l := newLeg(100 * ms)
 	for seq := range uint64(2 * order.WindowSize) {

@@ -225,7 +225,7 @@ datagram is 215 ms overdue, or after that at most 32 ms. If a flow's last packet
 | The receiver forgets a flow | The peer's *floor* rises to that flow's last stamp. An unknown flow must start above the floor, or in the floor's generation and not late on its leg | Stragglers |
 | The sender forgets a flow | It comes back with a new generation | Stragglers, if it was busy |
 | Fragments | Both ends give a later fragment the flow of the first with its addresses, protocol and ID. The sender keeps them on one leg and generation. One that has no such first is delivered at once, unless its leg has lost that. An IPv4 datagram's are written together, after up to 100 ms, since Linux drops one whose fragments lie far apart | Nothing |
-| A path reorders | The receiver puts each leg back in sequence. It waits 2 ms at a gap, unless the leg has lost a datagram in the last second. Once it has had to drop a late packet, it waits 8 to 100 ms at each | What is still late |
+| A path reorders | The receiver puts each leg back in sequence. It waits 2 ms at a gap, unless the leg has lost a datagram in the last second. Once it has had to drop a late packet, it waits 8 to 100 ms at each, and less again after six waits in vain | What is still late |
 | A Nebula sender's data overtakes its message 2 | Up to 32 MiB for the indexes of handshakes under way are kept, and opened when the tunnel is made | Nothing |
 | A Nebula sender | The same guard, on its plain counter. Each of its tunnels takes a new rank with its first data | Stragglers |
 | A Nebula sender leaves its relay | The receiver waits at the gap for about the relay's round trip | What is still late |
