@@ -27,6 +27,13 @@ func earlyPair(t *testing.T) (l *lab.Lab, a, b node) {
 	return l, nodes[0], nodes[1]
 }
 
+// provePaths has a's next connections to b acknowledged early from their first bytes.
+func provePaths(a, b node) {
+	running := startLoad(a.t, a.v4(), b.v4(), oneTransfer, traffic.UDPOptions{})
+	a.awaitPromises()
+	running.finish()
+}
+
 func (n node) awaitPromises() {
 	n.t.Helper()
 	before := n.counter("early_acked_bytes")
@@ -101,6 +108,7 @@ func unread(a, b node) (sender, reader *net.TCPConn, sent []byte) {
 func TestACrashResetsBothEndsOfWhatWasAcknowledgedEarly(t *testing.T) {
 	t.Parallel()
 	_, a, b := earlyPair(t)
+	provePaths(a, b)
 	sender, reader, sent := unread(a, b)
 	check(t, sender.CloseWrite())
 	a.Kill()
@@ -117,6 +125,7 @@ func TestACrashResetsBothEndsOfWhatWasAcknowledgedEarly(t *testing.T) {
 func TestAnUpgradeWaitsForWhatWasAcknowledgedEarly(t *testing.T) {
 	t.Parallel()
 	_, a, b := earlyPair(t)
+	provePaths(a, b)
 	sender, reader, sent := unread(a, b)
 	check(t, sender.Close())
 	b.upgrade() // which loses what it holds
@@ -136,13 +145,12 @@ func TestAnUpgradeWaitsForWhatWasAcknowledgedEarly(t *testing.T) {
 func TestAStoppedReaderFailsAnUpgradeAndIsResetByAStop(t *testing.T) {
 	t.Parallel()
 	_, a, b := earlyPair(t)
+	provePaths(a, b)
 	sender, _, _ := unread(a, b)
 	if _, err := a.Upgrade(t.Context()); err == nil || !strings.Contains(err.Error(), "lanes.early_ack") {
 		t.Errorf("the upgrade ends with %v", err)
 	}
-	running := startLoad(t, a.v4(), b.v4(), oneTransfer, traffic.UDPOptions{})
-	a.awaitPromises()
-	running.finish()
+	provePaths(a, b) // which shows that it promises again
 	check(t, a.Stop())
 	if _, err := sender.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the sender reads %v", err)
@@ -153,6 +161,9 @@ func TestAStoppedReaderFailsAnUpgradeAndIsResetByAStop(t *testing.T) {
 func TestEarlyAcknowledgementCarriesAnEchoThroughLossAndMarks(t *testing.T) {
 	t.Parallel()
 	l, a, b := earlyPair(t)
+	provePaths(a, b)
+	provePaths(b, a)
+	fromA, fromB := a.counter("early_acked_bytes"), b.counter("early_acked_bytes")
 	check(t, l.SetPaths(lab.Path{Rate: 50 * lab.Mbit, Queue: 20 * time.Millisecond, Mark: time.Millisecond, Delay: 10 * time.Millisecond}))
 	for _, n := range []node{a, b} {
 		check(t, n.Host.Sysctl("net.ipv4.tcp_ecn=1"))
@@ -164,7 +175,7 @@ func TestEarlyAcknowledgementCarriesAnEchoThroughLossAndMarks(t *testing.T) {
 	if got, err := io.ReadAll(sender); err != nil || !bytes.Equal(got, bytes.Repeat(sent, 2)) {
 		t.Errorf("%d of %d bytes came back, and %v", len(got), 2*len(sent), err)
 	}
-	if a.counter("early_acked_bytes") == 0 || b.counter("early_acked_bytes") == 0 {
+	if a.counter("early_acked_bytes") == fromA || b.counter("early_acked_bytes") == fromB {
 		t.Error("one direction was not acknowledged early")
 	}
 }

@@ -79,7 +79,22 @@ With 150 hosts on four cores, the last hosts to finish had sent 60% of their pro
 Five guesses were tried in turn, and none moved that share below 45%: the rule that drops what keeps a retransmission waiting, a backlog sized by a window that does not pace trains, timeouts while the stream had a backlog, making no promises in a crowd, and giving a stream up for its age.
 Each could drop or repeat promised bytes, so all are kept. The cause was that a stream counted as fed for 1 s after it was asked for room, and a connection that only waits asks at its timeout, a little over 1 s. With 3 s, 29 kB of 15 MB went again, and frames took 3.06, against 2.98 with the switch off and 4.58 before.
 
-That is one run, and two runs of one binary there differed by 3.6 and 5.3. **It was not timed again at 900 hosts**, and making no promises in a crowd was not timed by itself.
+That was one run, and **it was wrong**. At 900 hosts, on a VM of 32 vCPUs that ran nothing else, frames alone then took 4.71, 1.95 and 4.60 times their limit, against 1.92, 1.31 and 1.32 with the switch off.
+
+A trace showed why. A render host learns of the crowd from its filer's reports, 0.4 to 3 s after it has begun. By then each connection had been promised 0.5 to 0.9 MB, within 30 ms, which is 5 to 10 s of its share.
+Its first packets cross outside a stream, just as the trunk overflows. What replaced one then waited behind all the rest, and the reader got nothing.
+
+So promises begin only once the peer has shown room: 32 KiB within a round trip and a half, or eight prompt rounds in a row for a connection with a small window. That lasts 30 s, for all connections to that peer.
+These are 120 hosts on four busy vCPUs, whose cores were the limit, with two seeds:
+
+| | Jobs of 228 that stalled | Longest stall, s | % dropped |
+|---|---|---|---|
+| The switch off | 14, 14 | 5.3, 7.3 | 9.7, 7.7 |
+| On, as it was | 64, 1 | 12.4, 3.5 | 9.6, 7.5 |
+| A stream's backlog follows its measured rate, from 24 KiB (`experiments/windows/backlog-by-measured-rate.patch`) | 19, 3 | 7.3, 6.6 | 8.4, 18.9 |
+| **No promise before the proof** | 1, 0 | 5.6, 2.2 | 6.8, 5.8 |
+
+The 240 files took a mean of 145 and 147 ms with the proof, and 144 and 149 without.
 
 ## In the chaos
 

@@ -25,6 +25,7 @@ type peerStreams struct {
 	agreed atomic.Uint64
 	// crowded is as in SetCrowded.
 	crowded atomic.Bool
+	proven  mono.Instant // as in promise.Way
 	// mu guards the streams to the peer, and the windows of all its legs.
 	mu sync.Mutex
 	// awaiting has the legs with chunks in flight, which an Ack may name.
@@ -144,9 +145,10 @@ func (w *writer) closeStream(f *flow, next *sender, now mono.Time) repair.Remain
 
 // way says how f's next packet leaves.
 func (f *flow) way(key *packet.Flow) promise.Way {
-	w := promise.Way{Streams: f.leg.takesStreams() && slices.Contains(f.tunnel.addrs, key.DstAddr()), Crowded: f.tunnel.peer.streams.crowded.Load()}
+	ps := &f.tunnel.peer.streams
+	w := promise.Way{Streams: f.leg.takesStreams() && slices.Contains(f.tunnel.addrs, key.DstAddr()), Crowded: ps.crowded.Load(), Proven: &ps.proven}
 	if f.stream != nil {
-		w.Queue, w.Guard = f.stream, &f.tunnel.peer.streams.mu
+		w.Queue, w.Guard = f.stream, &ps.mu
 	}
 	return w
 }

@@ -16,6 +16,9 @@ const (
 	MinRTT = 3 * time.Millisecond
 	// heavyFrom is how much a connection must once have had in flight. It is less than any first window.
 	heavyFrom = 6 << 10
+	// A peer's paths have room for provenTime after they have promptly taken provenFrom, or heavyFrom in each of provenRounds.
+	// Only then do promises begin. A crowd that starts together learns of itself late, and each would queue many seconds of its share.
+	provenFrom, provenRounds, provenTime = 32 << 10, 8, 30 * time.Second
 	// Outside a stream nothing else answers to congestion. So many such bytes may be in flight, which lets a transfer become one.
 	maxUnstreamed = 96 << 10
 	// maxLocalWindow is well within what the device's queue holds of super-packets.
@@ -60,7 +63,9 @@ type debt struct {
 	told   span
 	toldAt mono.Time
 
-	round    round
+	round round
+	// prompt counts the heavy rounds in a row that have met little queue.
+	prompt   int
 	leastRTT time.Duration
 	limit    int
 	recovery recovery
@@ -79,13 +84,32 @@ func (d *debt) begin(next seq, now mono.Time) {
 
 // measure takes an acknowledgement of the far end.
 func (d *debt) measure(ack seq, now mono.Time) {
-	if d.round.began == 0 || ack.before(d.round.to) {
+	if d.round.began == 0 {
 		return
 	}
 	rtt := max(now.Sub(d.round.began), time.Microsecond)
+	if d.prove(ack, rtt, now); ack.before(d.round.to) {
+		return
+	}
 	d.leastRTT = min(cmp.Or(d.leastRTT, rtt), rtt)
 	rate := float64(ack.minus(d.round.from)) / rtt.Seconds()
 	d.limit, d.round = max(int(min(rate*(debtRounds*d.leastRTT+debtSlack).Seconds(), MaxBytes)), d.limit*3/4), round{}
+}
+
+// prove takes an acknowledgement that has come so long into a round.
+func (d *debt) prove(ack seq, took time.Duration, now mono.Time) {
+	taken := ack.minus(d.round.from)
+	if took >= d.leastRTT*3/2 {
+		d.prompt = 0
+		return
+	}
+	if taken >= heavyFrom && !ack.before(d.round.to) {
+		d.prompt++
+	}
+	if d.queue.Proven != nil && (taken >= provenFrom || d.prompt >= provenRounds) {
+		d.prompt = 0
+		d.queue.Proven.Set(now.Add(provenTime))
+	}
 }
 
 func (c *conn) owes() bool { return c.out.entry != 0 }
@@ -131,7 +155,8 @@ func (c *conn) take(s *segment, way Way, room int, now mono.Time) {
 		d.cwr = false
 		s.put(flagsAt, s.header[flagsAt]|cwr)
 	}
-	worthwhile := way.Streams && !way.Crowded && d.leastRTT >= MinRTT && c.table.promises() && !s.foreign && !s.has(urg)
+	roomy := !way.Crowded && (c.owes() || now < way.Proven.Get())
+	worthwhile := way.Streams && roomy && d.leastRTT >= MinRTT && c.table.promises() && !s.foreign && !s.has(urg)
 	if worthwhile && !d.kept.add(s, d.promised) {
 		c.table.overflow()
 	}

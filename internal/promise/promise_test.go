@@ -32,6 +32,9 @@ func drawWorld(t *testing.T, seed uint64) *world {
 		h.kernelLoss, h.deviceLoss, h.pathLoss = pick(0, 0, 0.01), pick(0, 0, 0.01), pick(0, 0, 0.02)
 		h.reads, h.memory, h.tcp.buffer = int(pick(1<<10, 1<<30)), int(pick(256<<10, MaxBytes, MaxBytes)), int(pick(16<<10, 128<<10, 1<<20))
 	}
+	for _, h := range w.hosts[:2-seed%4/3] {
+		h.proven.Set(mono.Never)
+	}
 	if h := w.hosts[w.rand.IntN(2)]; w.rand.IntN(4) == 0 {
 		h.on = false
 		h.start()
@@ -90,9 +93,10 @@ func TestACrashEndsAConnectionWholeOrWithAReset(t *testing.T) {
 	})
 }
 
-// plainWorld has one transfer, and no faults.
+// plainWorld has one transfer on a path that is known to have room, and no faults.
 func plainWorld(t *testing.T, size int) (w *world, sender, reader *host) {
 	w = newWorld(t, 1, size, 0)
+	w.hosts[0].proven.Set(mono.Never)
 	w.hosts[0].tcp.open()
 	return w, w.hosts[0], w.hosts[1]
 }
@@ -121,6 +125,25 @@ func TestNothingIsPromisedOnAShortPathOrForAShortMessage(t *testing.T) {
 		w.delay = delay
 		if w.runUntil(time.Minute, w.closed); sender.table.Stats().Promised != 0 {
 			t.Errorf("%d bytes at %v: %+v", size, delay, sender.table.Stats())
+		}
+	}
+}
+
+func TestPromisesBeginOnlyOnceThePathHasShownRoom(t *testing.T) {
+	for name, c := range map[string]struct {
+		rate, buffer int
+		promises     bool
+	}{
+		"a crowd's share": {200, 128 << 10, false},
+		"a fast path":     {100 << 10, 128 << 10, true},
+		"a small window":  {100 << 10, 16 << 10, true},
+	} {
+		w, sender, reader := plainWorld(t, 1<<20)
+		sender.proven.Set(0)
+		w.rate, reader.tcp.buffer = c.rate, c.buffer
+		w.runUntil(time.Minute, w.closed)
+		if promised := sender.table.Stats().Promised; promised > 1<<19 != c.promises || promised > 0 != c.promises {
+			t.Errorf("%s: %d bytes were promised", name, promised)
 		}
 	}
 }

@@ -49,6 +49,8 @@ type Way struct {
 	Streams bool
 	// Crowded says that either host has a crowd. Its share of the trunk is then the limit, and not TCP.
 	Crowded bool
+	// Proven is the peer's, and only this package uses it: until when new connections need not prove its paths.
+	Proven *mono.Instant
 	// Queue is nil unless it joins a stream. Guard is held around each call of it, and never under a connection's lock.
 	Queue Queue
 	Guard sync.Locker

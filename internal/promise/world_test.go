@@ -35,6 +35,7 @@ type host struct {
 	on     bool
 	memory int
 	due    mono.Time
+	proven mono.Instant
 
 	// yielded is the device's queue, waiting the stream's, and flying what is on the path.
 	yielded, waiting [][]byte
@@ -106,7 +107,7 @@ func (h *host) Room(mono.Time) (int, bool) {
 }
 
 func (h *host) send(raw []byte) {
-	way := Way{Streams: true}
+	way := Way{Streams: true, Proven: &h.proven}
 	if h.now >= h.plainUntil {
 		way.Queue, way.Guard = h, new(sync.Mutex)
 	}
