@@ -20,6 +20,9 @@ const (
 	// Where paths are full or long, a flow may want far more than it gets, so the byte rate is this much lower.
 	heldBack = 16
 
+	// resumeTime is enough round trips for TCP to forget the one that an outage has taught it.
+	resumeTime = 3 * time.Second
+
 	lightReview = 100 * time.Millisecond
 	// A light flow of fewer packets may be one exchange, whose move would cost more datagrams than it has left to send.
 	exchangePackets = 12
@@ -46,6 +49,7 @@ type Flow struct {
 	ahead             int
 	began, since, due mono.Time
 	early             mono.Time // until then it is repaired, though light
+	resumed           mono.Time // the end of its resumeTime
 	version           uint32
 	share             uint32 // its number among the light flows that have been dealt out
 	sent              uint8  // packets, up to exchangePackets
@@ -76,6 +80,12 @@ func (f *Flow) CountBulk() { f.bulk = true }
 
 // SetPrecious says whether a new connection is worth a stream from its first full segment, even outside a crowd.
 func (f *Flow) SetPrecious(precious bool) { f.precious = precious }
+
+// Resumes says that the flow's next packet ends an outage. TCP's timeout is then as long as that was, so no packet may be lost.
+func (f *Flow) Resumes(now mono.Time) { f.resumed, f.due = now.Add(resumeTime), 0 }
+
+// Resuming reports whether that still holds.
+func (f *Flow) Resuming(now mono.Time) bool { return now < f.resumed }
 
 // CountUnrepaired says that what the flow is about to send may stay lost if it is, being neither TCP nor a stream.
 // A mixed flow is all the light ones of a relayed pair, so its rate says nothing of any one of them.

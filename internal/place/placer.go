@@ -232,10 +232,10 @@ func (p *Placer) Foresee(f *Flow, now mono.Time) {
 	}
 }
 
-// Repairable reports whether f is worth a stream: it is heavy, or a new connection that may meet a crowd. In a crowd a
+// Repairable reports whether f is worth a stream: it is heavy, resuming, or a new connection that may meet a crowd. In a crowd a
 // transfer stays one however slow it gets, or a host with many connections would get round its share.
 func (p *Placer) Repairable(f *Flow, now mono.Time) bool {
-	return f.Heavy() || now < f.early || (f.wasHeavy || f.early != 0) && p.crowded.Load()
+	return f.Heavy() || now < f.early || f.Resuming(now) || (f.wasHeavy || f.early != 0) && p.crowded.Load()
 }
 
 // Place returns f's lane, and whether f has just turned heavy or made a rush.

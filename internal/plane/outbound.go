@@ -411,7 +411,8 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 	}
 	f.place.SetRelayedAcks(key.Proto == packet.TCP && t.Path().Relay != nil)
 	leg := t.legOf(f.chooseLane(t, now)).classOf(it, f.place.Heavy(), now)
-	ends, begins := f.stream != nil && !o.moveStream(f, leg, now), f.stream == nil && f.startsStream(it, leg, now)
+	ends := f.stream != nil && !o.moveStream(f, leg, now)
+	begins := (f.stream == nil || ends && f.place.Resuming(now)) && f.startsStream(it, leg, now)
 	if leg == f.leg && !ends && !begins {
 		o.repeatMarker(f, key, now)
 		if f.stream == nil {
@@ -427,7 +428,7 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 		}
 	}
 	if begins {
-		f.beginStream(it)
+		f.beginStream(it, now)
 	}
 	if f.stream != nil {
 		f.reviewBBR(key, now)

@@ -58,7 +58,7 @@ func (s *sender) continues(from *sender) bool {
 
 // startsStream reports whether f, which has none, should begin one with the item.
 func (f *flow) startsStream(it *item, leg *sender, now mono.Time) bool {
-	tcp := it.Info.Proto == packet.TCP && len(it.Data) >= place.FullSegment && it.SegmentLen() >= minSlice && !leg.lane.tunnel.placer.GoesWithout(&f.place)
+	tcp := it.Info.Proto == packet.TCP && (len(it.Data) >= place.FullSegment || f.place.Resuming(now)) && it.SegmentLen() >= minSlice && !leg.lane.tunnel.placer.GoesWithout(&f.place)
 	udp := it.Info.Proto == packet.UDP && (f.carried.Reliable() || now < leg.lane.overrun.Get()) && it.SegmentLen() >= fullDatagram
 	return (tcp || udp) && f.repairable(leg, now) && leg.takesStreams() && leg.lane.tunnel.peer.streams.pressure() < beginBelow
 }
@@ -85,13 +85,15 @@ func (f *flow) noteCarried(it *item) {
 }
 
 // beginStream follows move, whose generation the stream takes.
-func (f *flow) beginStream(it *item) {
+func (f *flow) beginStream(it *item, now mono.Time) {
 	streams := &f.tunnel.peer.streams
 	streams.mu.Lock()
 	defer streams.mu.Unlock()
 	f.stream = repair.NewStream(f.generation, f.wait, &streams.kept, &f.leg.openWindow().Leg)
 	f.stream.Tunnel = f.tunnel.serial
-	if f.carried.Reliable() {
+	if f.place.Resuming(now) {
+		f.stream.Retries.Begin(&it.Super)
+	} else if f.carried.Reliable() {
 		f.stream.Urgency = repair.Timely
 	} else if it.Info.Proto == packet.UDP {
 		f.stream.Urgency = repair.Live

@@ -125,7 +125,9 @@ type withheldSender struct {
 
 func (s withheldSender) Send(flow packet.Flow, reads [][]byte, retry bool, now mono.Time) {
 	if retry {
-		s.queue.flowOf(&flow).tails.Retries()
+		f := s.queue.flowOf(&flow)
+		f.tails.Retries()
+		f.place.Resumes(now)
 	}
 	s.admitAll(s.queue, reads, now)
 }

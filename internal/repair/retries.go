@@ -31,6 +31,12 @@ func (r *Retries) Note(s *offload.Super) {
 	r.next = next
 }
 
+// Begin takes the packet that a stream begins with, if that is a retry.
+func (r *Retries) Begin(s *offload.Super) {
+	r.retried, r.next = s.Sequence()
+	r.latest = retry
+}
+
 // Latest reports whether the latest packet is a retry: it begins below the end of the one before.
 func (r *Retries) Latest() bool { return r.latest != inSequence }
 

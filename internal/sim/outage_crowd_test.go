@@ -28,7 +28,11 @@ func TestManyTransfersResumeInTimeAfterAnOutage(t *testing.T) {
 				}
 				s.run(promise + 500*ms)
 				overdue := slices.DeleteFunc(transfers, func(tr *sim.Transfer) bool { return tr.Stall() <= promise })
-				if len(overdue) > count/16 { // a full queue may drop a retry and all its copies
+				allowed := 0
+				if peer.Nebula { // a full queue may drop a retry and all its copies
+					allowed = count / 16
+				}
+				if len(overdue) > allowed {
 					s.check(fmt.Errorf("%d transfers have not resumed", len(overdue)))
 				}
 			})

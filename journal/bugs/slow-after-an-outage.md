@@ -1,6 +1,6 @@
 # Partly open: a flow can wait over 3 s after a host's outage has ended
 
-> **Open: flows take over 3 s to resume.** After an outage TCP waits out its own timeouts if its host runs Nebula or had no daemon, or if its reader's runs Nebula and had shut the window. Bulk transfers resume at once after an outage of 10 s or more, but some can then stall again for as long, and one sent from user space can crawl for a minute.
+> **Open: flows take over 3 s to resume.** After an outage TCP waits out its own timeouts if its host runs Nebula or had no daemon, or if its reader's runs Nebula and had shut the window. Bulk transfers resume at once after an outage of 10 s or more, but Linux can then stall one again for as long, and one sent from user space can crawl for a minute.
 
 **Found by** earlier chaos runs ([the fourth closing check](../checks/closing-check-4.md)): TCP waited up to 4.5 s between Laneway hosts and 9.4 s with Nebula, and UDP 0.6 and 1.3 s. CI allowed 60 s and said nothing.
 
@@ -152,7 +152,32 @@ Batches of 12 runs with CUBIC shared four busy cores, with cuts of 14 to 17 s. *
 
 The builds also differ in other work on windows, which was not taken apart. Five of the 11 runs had a retry that was lost. In the others `ss` shows holes with many segments acknowledged above them, none marked as lost, and a timeout of 16 s running.
 The guess is that Linux's undo of a "spurious" timeout clears those marks, and RACK then no longer sees the segments. One run with the ICMP showed the same. Why it is rarer there is not known.
-**Next,** try the refusal in the device from the table of options: it alone keeps both the timeout short and the error away.
+
+### The retry goes in a stream
+
+Captures at both devices showed two faults in that table. **The lost retries were the regression.** Go's keepalives come at 15 s, and the sender's answer waits behind the retry. It then took the retry's place as the flow's tail, so a full queue lost the retry for good.
+
+So toward a Laneway a withheld retry begins a stream, which repairs it, and the flow keeps one for 3 s. Each row is the same rig: 32 CUBIC transfers, cuts of 14 to 17 s, and 12 to 14 runs at once on four cores.
+
+| | Runs | With a connection that never resumed by our doing | With one that Linux stalled again |
+|---|---|---|---|
+| e3a2b90a, with its ICMP | 24 | 0 | 4 |
+| Withheld, with a tail (4 runs at once) | 4 | 1 | 0 |
+| A stream for a full segment | 12 | 2 | 2 |
+| For a shorter one too, and straight after a dead stream | 38 | 5 | 3 |
+| **The stream knows that its first packet is a retry** | 24 | 1 | 5 |
+
+**Wrong guess:** that a stream cannot lose it. A stream's own queue spares retries, but it learnt of them only from its second packet. So it dropped the first as stale, behind 31 others and ahead of the keepalive's answer.
+The one in the last row had timed out at 1.5 s and was held by its reader's window. It was not traced. A retry of under 512 bytes, or to a Nebula, still has only its tail.
+
+**The second stall is Linux's, and e3a2b90a has it as often.** Its 1 of 24 above was luck, or a lighter load: two batches here had 0 and 4 of 12. It takes a connection that was in recovery as the cut began, and had an acknowledgement lost.
+The answer to its retry echoes a timestamp from before the cut. Linux measures a round trip of 15 s, and undoes the timeout. In the capture it then repeats every segment that was in flight, and never those that it had marked as lost before the cut. By reading, RACK took those off its list, and the undo does not put them back.
+
+| Cure | Why not |
+|---|---|
+| Refuse retries in the device | The last one is still a duplicate, and draws the same answer |
+| Keep the stream through the outage | The missing segments were dropped before it, to slow TCP. To send them now would break the order |
+| Clear the echo in that one acknowledgement, so that Linux measures nothing | By reading, the stall would then be 0.3 s, and BBR's of 4 s would go too. But the tunnel is to be transparent |
 
 ## A sender in user space crawls after an outage
 
