@@ -33,7 +33,6 @@ type peerStreams struct {
 	kept     repair.Share
 	trains   train.Host
 	trunk    trunk.Peer[*legWindow]
-	hostWait hostWait
 	from     repair.Receiver
 }
 
@@ -60,7 +59,7 @@ func (s *sender) continues(from *sender) bool {
 func (f *flow) startsStream(it *item, leg *sender, now mono.Time) bool {
 	tcp := it.Info.Proto == packet.TCP && (len(it.Data) >= place.FullSegment || f.place.Resuming(now)) && it.SegmentLen() >= minSlice && !leg.lane.tunnel.placer.GoesWithout(&f.place)
 	udp := it.Info.Proto == packet.UDP && (f.carried.Reliable() || now < leg.lane.overrun.Get()) && it.SegmentLen() >= fullDatagram
-	return (tcp || udp) && f.repairable(leg, now) && leg.takesStreams() && leg.lane.tunnel.peer.streams.pressure() < beginBelow
+	return (tcp || udp) && f.repairable(leg, now) && leg.takesStreams() && leg.lane.tunnel.peer.streams.kept.Pressure() < repair.BeginBelow
 }
 
 // repairable reports whether f is worth a stream. If it is interactive it must never wait for a repair, unless TCP would have it wait longer.
@@ -109,7 +108,7 @@ func (f *flow) streamOver(now mono.Time) bool {
 func (o *Outbound) moveStream(f *flow, leg *sender, now mono.Time) bool {
 	streams := &f.tunnel.peer.streams
 	over := !leg.continues(f.leg) || !leg.takesStreams() || leg.lane.tunnel.placer.GoesWithout(&f.place)
-	light, short := !f.repairable(leg, now), streams.pressure() > endAbove
+	light, short := !f.repairable(leg, now), streams.kept.Pressure() > repair.EndAbove
 	o.lockStreams(streams)
 	defer o.lockStreams(nil)
 	over = over || f.streamOver(now) && !f.stream.Draining(now)

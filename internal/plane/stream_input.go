@@ -65,7 +65,7 @@ func (w *writer) applyInput() {
 			lw.planning = true
 			lw.acknowledge(a)
 			rtt, _ := lw.Window.RTT()
-			ps.hostWait.note(a.Held+a.at.Sub(a.stamp), rtt)
+			ps.kept.NoteWait(a.Held+a.at.Sub(a.stamp), rtt)
 			w.touch(lw)
 		}
 		a.lane = nil

@@ -26,6 +26,8 @@ func (b *Budget) Used() int { return int(b.used.Load()) }
 type Share struct {
 	Of   *Budget
 	used atomic.Int64
+	// hostWait is the smoothed wait of NoteWait, where that is most of the round trip.
+	hostWait atomic.Int64
 }
 
 // Fullness returns 0 for an empty Share, and about 1 for one that can take no more.

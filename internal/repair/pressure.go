@@ -1,9 +1,6 @@
-package plane
+package repair
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
 // What has been sent is kept until its Ack is read. Where the hosts' cores are the limit, TCP's windows stand in their sockets, and that takes tenths
 // of a second. Memory then runs out, and to drop packets for want of it would time out every transfer at once. To shrink the lanes' windows only moves
@@ -15,24 +12,21 @@ const (
 	// Such hosts may keep lateDiscount times less, as repair gains them nothing and cold memory slows them.
 	lateDiscount = 8
 	// A stream may begin below one pressure, and ends above another.
-	beginBelow, endAbove = 0.7, 0.9
+	BeginBelow, EndAbove = 0.7, 0.9
 )
 
-// hostWait is the smoothed time that a peer's chunks and their Acks spend in the two hosts, where that is most of the round trip.
-type hostWait struct{ atomic.Int64 }
-
-// note is called under peerStreams.mu.
-func (h *hostWait) note(waited, rtt time.Duration) {
+// NoteWait takes the time that a chunk and its Ack have spent in the two hosts, of a round trip. The caller serialises its calls.
+func (s *Share) NoteWait(waited, rtt time.Duration) {
 	if waited < rtt*2/3 {
 		waited = 0
 	}
-	h.Add((int64(waited) - h.Load()) / 16)
+	s.hostWait.Add((int64(waited) - s.hostWait.Load()) / 16)
 }
 
-// pressure returns how much is kept for the peer, as a share of what may be.
-func (ps *peerStreams) pressure() float64 {
-	if time.Duration(ps.hostWait.Load()) > lateHosts {
-		return lateDiscount * ps.kept.Fullness()
+// Pressure returns how much is kept for the peer, as a share of what may be.
+func (s *Share) Pressure() float64 {
+	if time.Duration(s.hostWait.Load()) > lateHosts {
+		return lateDiscount * s.Fullness()
 	}
-	return ps.kept.Fullness()
+	return s.Fullness()
 }
