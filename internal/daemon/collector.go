@@ -8,6 +8,8 @@ import (
 const (
 	// gcPercent trades collections for memory, which costs little: moving packets makes no garbage.
 	gcPercent = 50
+	// A heap below smallHeap has Go's own percentage, as a collection's fixed cost is then most of it.
+	smallHeap, smallGCPercent = 4 << 20, 100
 	// A large heap has room for no more than maxGarbage, or else for leastGCPercent.
 	maxGarbage     = 256 << 20
 	leastGCPercent = 20
@@ -21,6 +23,9 @@ var collector struct {
 }
 
 func gcPercentFor(live uint64) int {
+	if live < smallHeap {
+		return smallGCPercent
+	}
 	return int(min(max(100*maxGarbage/max(live, 1), leastGCPercent), gcPercent))
 }
 

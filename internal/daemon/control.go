@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync"
 	"time"
 
 	"laneway/internal/mesh"
@@ -20,6 +21,7 @@ const (
 	liveBurst      = 64
 	handshakeBurst = 512
 	otherBurst     = 32
+	workerBurst    = 4
 	// Each handshake that ends brings half a dozen timers, which answer its peer's first probes. If those run late the peer
 	// searches, and that costs more than the handshake. So a turn takes resultBurst results, and while timers are overdue
 	// only one turn in lateTurns takes any. Callers wait meanwhile, which costs nothing. See journal/hub-turns.md.
@@ -50,11 +52,16 @@ type control struct {
 	crew   *crew
 	// workers do key exchanges. There are helpers for sends, and as many for routes.
 	workers, helpers int
-	rang             chan struct{}
 	jobs             chan mesh.Job
 	results          chan func(mono.Time)
 	calls            chan func(mono.Time)
 	stopped          chan struct{}
+
+	// Whoever holds turns is the control goroutine. It guards the rest.
+	turns   sync.Mutex
+	machine machine // nil unless it runs
+	load    backlog
+	taken   int
 }
 
 func newControl(timer *alarm, newIO func() plane.IO) *control {
@@ -69,7 +76,6 @@ func newControl(timer *alarm, newIO func() plane.IO) *control {
 		crew:    newCrew(min(workers-1, maxCrew)),
 		workers: workers,
 		helpers: helpers,
-		rang:    make(chan struct{}, 1),
 		jobs:    make(chan mesh.Job, jobs),
 		results: make(chan func(mono.Time), jobs),
 		calls:   make(chan func(mono.Time)),
@@ -80,25 +86,34 @@ func newControl(timer *alarm, newIO func() plane.IO) *control {
 // run drives m until ctx ends, and then closes it, unless it is to be handed over.
 func (c *control) run(ctx context.Context, m machine) {
 	defer close(c.stopped)
+	c.turns.Lock()
+	defer c.turns.Unlock()
 	defer c.outbox.EndTurn(false)
-	var load backlog
-	for turn := 0; ctx.Err() == nil; turn++ {
-		behind := load.begin(mono.Now())
-		c.inbox.behind.Store(behind)
-		c.outbox.BeginTurn(behind)
-		c.takeTurn(m, turn)
-		c.outbox.EndTurn(behind)
-
-		now, due := mono.Now(), m.Deadline()
-		more := due <= now || c.hasWork()
-		if load.end(more, now); !more {
-			c.alarm.ringBy(due)
-			c.await(ctx, m)
+	for c.machine = m; ctx.Err() == nil; {
+		if !c.turn() {
+			c.await(ctx)
 		}
 	}
-	if !errors.Is(context.Cause(ctx), errHandingOver) {
+	if c.machine = nil; !errors.Is(context.Cause(ctx), errHandingOver) {
 		m.Close(mono.Now())
 	}
+}
+
+// turn reports whether another must follow at once. If not, it has set the alarm.
+func (c *control) turn() (more bool) {
+	behind := c.load.begin(mono.Now())
+	c.inbox.behind.Store(behind)
+	c.outbox.BeginTurn(behind)
+	c.takeTurn(c.machine, c.taken)
+	c.taken++
+	c.outbox.EndTurn(behind)
+
+	now, due := mono.Now(), c.machine.Deadline()
+	more = due <= now || c.inbox.size()+len(c.results) > 0
+	if c.load.end(more, now); !more {
+		c.alarm.ringBy(due)
+	}
+	return more
 }
 
 func (c *control) takeTurn(m machine, number int) {
@@ -125,41 +140,55 @@ func (c *control) takeTurn(m machine, number int) {
 	c.serve(m, classHint, otherBurst)
 }
 
-// await sleeps until there is something to do, and does the first thing.
-func (c *control) await(ctx context.Context, m machine) {
-	queues := &c.inbox.queues
+// await sleeps until there is something to do, and leaves turns to others meanwhile.
+func (c *control) await(ctx context.Context) {
+	var first func(mono.Time)
+	c.turns.Unlock()
 	select {
-	case e := <-queues[classLive]:
-		m.Handle(c.inbox.release(e), mono.Now())
-	case e := <-queues[classWanted]:
-		m.Handle(e, mono.Now())
-	case e := <-queues[classHandshake]:
-		m.Handle(c.inbox.release(e), mono.Now())
-	case e := <-queues[classHint]:
-		m.Handle(e, mono.Now())
-	case done := <-c.results:
-		done(mono.Now())
-	case call := <-c.calls:
-		call(mono.Now())
-	case <-c.rang:
+	case first = <-c.results:
+	case first = <-c.calls:
+	case <-c.inbox.bell:
 	case <-ctx.Done():
+	}
+	if c.turns.Lock(); first != nil {
+		first(mono.Now())
 	}
 }
 
-// hasWork reports whether an event or a result is waiting.
-func (c *control) hasWork() bool {
-	waiting := len(c.results)
-	for _, queue := range c.inbox.queues {
-		waiting += len(queue)
+// standIn has the caller take a turn in place of the sleeping control goroutine, if may agrees. What is left wakes that.
+// A turn is mostly shorter than the wake-up of another thread. See journal/night-cpu.md.
+func (c *control) standIn(may func() bool) {
+	more := true
+	if c.turns.TryLock() {
+		more = c.machine == nil || !may() || c.turn()
+		c.turns.Unlock()
 	}
-	return waiting > 0
+	if more {
+		c.inbox.ring()
+	}
+}
+
+// ring is for the alarm's goroutine.
+func (c *control) ring() { c.standIn(func() bool { return true }) }
+
+// Mind is pump.Control's.
+func (c *control) Mind() { c.inbox.minders.Add(1) }
+
+// Leave is pump.Control's. Packets must not wait long for a worker, so it takes a turn only for a few of live tunnels' events.
+func (c *control) Leave(idle bool) {
+	if c.inbox.minders.Add(-1); c.inbox.size() > 0 {
+		c.standIn(func() bool {
+			live := len(c.inbox.queues[classLive])
+			return idle && live <= workerBurst && c.inbox.size()+len(c.results) == live && c.machine.Deadline() > mono.Now()
+		})
+	}
 }
 
 // serve handles up to limit of the events of a class that are waiting now.
 func (c *control) serve(m machine, which class, limit int) {
 	queue := c.inbox.queues[which]
 	for range min(len(queue), limit) {
-		m.Handle(c.inbox.release(<-queue), mono.Now())
+		m.Handle(c.inbox.release(*<-queue), mono.Now())
 	}
 }
 
@@ -169,14 +198,6 @@ func (c *control) shared(due mono.Time) mono.Time {
 		return due
 	}
 	return due - due%sharedWakeups + sharedWakeups
-}
-
-// ring wakes run to look at its deadline.
-func (c *control) ring() {
-	select {
-	case c.rang <- struct{}{}:
-	default:
-	}
 }
 
 // work runs jobs until ctx ends. The mesh has no more out than results can hold.

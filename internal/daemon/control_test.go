@@ -174,7 +174,7 @@ func TestOneSourceGetsOnlyItsShare(t *testing.T) {
 			t.Fatalf("source %d found no room", source)
 		}
 	}
-	in.release(<-in.queues[classHandshake])
+	in.release(*<-in.queues[classHandshake])
 	if !in.post(flood) {
 		t.Error("the flooding source did not get its place back")
 	}
@@ -190,7 +190,7 @@ func TestCopiesOfAHandshakeAreDroppedBeforeTheQueue(t *testing.T) {
 		t.Errorf("copies of one message took %d places", len(in.queues[classHandshake])-1)
 	}
 	for len(in.queues[classHandshake]) > 0 {
-		in.release(<-in.queues[classHandshake])
+		in.release(*<-in.queues[classHandshake])
 	}
 	if in.post(hello); len(in.queues[classHandshake]) != 1 {
 		t.Error("a copy that came later was dropped")
@@ -258,7 +258,7 @@ func TestOneTunnelGetsOnlyItsShare(t *testing.T) {
 	if queued := len(in.queues[classLive]); queued != sourceShare {
 		t.Errorf("one tunnel queued %d events", queued)
 	}
-	if in.release(<-in.queues[classLive]); !in.post(flood) {
+	if in.release(*<-in.queues[classLive]); !in.post(flood) {
 		t.Error("the flooding tunnel did not get its place back")
 	}
 }
@@ -295,7 +295,7 @@ func TestAHandshakesRouteIsLookedUpAheadOnlyWhileControlIsBehind(t *testing.T) {
 		e.From.Local, e.Header.Counter = local, 1
 		in.behind.Store(behind)
 		in.post(e)
-		got := in.release(<-in.queues[classHandshake])
+		got := in.release(*<-in.queues[classHandshake])
 		if _, asked := router.asked.Load(got.From.Addr); asked != behind {
 			t.Errorf("behind=%v: asked is %v", behind, asked)
 		}

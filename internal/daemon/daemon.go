@@ -182,7 +182,7 @@ func (p *parts) notify(e plane.Event) (queued bool) {
 
 // start runs the data path, the timers and the workers until ctx ends.
 func (p *parts) start(ctx context.Context, group *errgroup.Group) {
-	group.Go(func() error { return pump.Run(ctx, p.plane, p.device, p.carrier) })
+	group.Go(func() error { return pump.Run(ctx, p.plane, p.device, p.carrier, p.control) })
 	group.Go(func() error { return p.edge.controlAlarm.run(ctx, p.control.ring) })
 	group.Go(func() error {
 		return p.edge.planeAlarm.run(ctx, func() { p.edge.planeAlarm.ringBy(p.plane.Expire(mono.Now())) })

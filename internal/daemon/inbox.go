@@ -56,12 +56,16 @@ const (
 
 // inbox carries events from the data path's threads to the control goroutine.
 type inbox struct {
-	queues    [numClasses]chan plane.Event
+	// queues hold pointers, or their unused room would be most of what a small host's collector scans.
+	queues [numClasses]chan *plane.Event
+	// bell wakes the control goroutine. No event rings it while a worker is minding the inbox.
+	bell      chan struct{}
+	minders   atomic.Int32
 	overflows bound.Counts
 	// While the control goroutine is behind, what it may answer a stranger for first waits here, until links knows
 	// the route back. That takes 50 µs, so with a crowd at the door it would leave that goroutine time for nothing else.
 	behind                       atomic.Bool
-	unroutedCalls, unroutedHints chan plane.Event
+	unroutedCalls, unroutedHints chan *plane.Event
 	links                        atomic.Pointer[uplink.Set]
 
 	seed    maphash.Seed
@@ -73,10 +77,11 @@ type inbox struct {
 func newInbox() *inbox {
 	in := &inbox{
 		seed:          maphash.MakeSeed(),
-		unroutedCalls: make(chan plane.Event, classes[classHandshake].limit), unroutedHints: make(chan plane.Event, classes[classHint].limit),
+		bell:          make(chan struct{}, 1),
+		unroutedCalls: make(chan *plane.Event, classes[classHandshake].limit), unroutedHints: make(chan *plane.Event, classes[classHint].limit),
 	}
 	for c := range in.queues {
-		in.queues[c] = make(chan plane.Event, classes[c].limit)
+		in.queues[c] = make(chan *plane.Event, classes[c].limit)
 	}
 	return in
 }
@@ -117,11 +122,29 @@ func (in *inbox) post(e plane.Event) bool {
 	case e.Kind == plane.EventUnknownIndex:
 		return in.enqueue(in.unroutedHints, e)
 	}
-	return in.enqueue(in.queues[c], e)
+	return in.deliver(e)
 }
 
-func (in *inbox) enqueue(queue chan plane.Event, e plane.Event) bool {
-	queued := offer(queue, e)
+func (in *inbox) deliver(e plane.Event) bool {
+	queued := in.enqueue(in.queues[classOf(e)], e)
+	if in.minders.Load() == 0 {
+		in.ring()
+	}
+	return queued
+}
+
+func (in *inbox) ring() { offer(in.bell, struct{}{}) }
+
+// size returns how many events wait for the control goroutine.
+func (in *inbox) size() (events int) {
+	for _, queue := range in.queues {
+		events += len(queue)
+	}
+	return events
+}
+
+func (in *inbox) enqueue(queue chan *plane.Event, e plane.Event) bool {
+	queued := len(queue) < cap(queue) && offer(queue, new(e))
 	if !queued {
 		in.refuse(e)
 	}
@@ -136,7 +159,7 @@ func (in *inbox) refuse(e plane.Event) {
 // route passes on the events that are unrouted, until ctx ends. Several goroutines may run it.
 func (in *inbox) route(ctx context.Context) {
 	for {
-		var e plane.Event
+		var e *plane.Event
 		select {
 		case e = <-in.unroutedCalls:
 		case e = <-in.unroutedHints:
@@ -144,7 +167,7 @@ func (in *inbox) route(ctx context.Context) {
 			return
 		}
 		in.links.Load().Foresee(e.From)
-		in.enqueue(in.queues[classOf(e)], e)
+		in.deliver(*e)
 	}
 }
 

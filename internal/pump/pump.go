@@ -23,9 +23,18 @@ import (
 	"laneway/internal/plane"
 )
 
+// Control takes the plane's events. To wake a thread for one costs a host that mostly sleeps more than the event does, so its worker sees to them.
+type Control interface {
+	// Mind lets events wake nobody until Leave.
+	Mind()
+	// Leave has them served. If the caller is idle, that may be on its own thread.
+	Leave(idle bool)
+}
+
 // pump is what all workers share.
 type pump struct {
 	plane       *plane.Plane
+	listener    Control
 	sources     []*source
 	light, bulk *pool
 	cpuBudget   cpuBudget
@@ -44,10 +53,10 @@ type pump struct {
 }
 
 // Run moves packets until ctx ends or a read fails.
-func Run(ctx context.Context, p *plane.Plane, device Device, carrier Carrier) error {
+func Run(ctx context.Context, p *plane.Plane, device Device, carrier Carrier, control Control) error {
 	inner, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	pm := &pump{plane: p, fail: fail, cpuBudget: cpuBudget{allowance: cores()}}
+	pm := &pump{plane: p, listener: control, fail: fail, cpuBudget: cpuBudget{allowance: cores()}}
 	queues := device.Queues()
 	for i, q := range queues {
 		pm.sources = append(pm.sources, &source{fd: q.FD(), queue: q, ingress: p.Ingress(i), lone: len(queues) == 1})

@@ -47,7 +47,7 @@ func TestEverySocketIsServedInOrderUntilTheEnd(t *testing.T) {
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error)
-	go func() { ended <- Run(ctx, p, NoDevice{}, UDP(ports)) }()
+	go func() { ended <- Run(ctx, p, NoDevice{}, UDP(ports), noControl{}) }()
 	defer func() {
 		if stop(); <-ended != nil {
 			t.Error("Run failed")
@@ -72,3 +72,8 @@ func TestEverySocketIsServedInOrderUntilTheEnd(t *testing.T) {
 		}
 	}
 }
+
+type noControl struct{}
+
+func (noControl) Mind()      {}
+func (noControl) Leave(bool) {}

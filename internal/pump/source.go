@@ -185,6 +185,7 @@ func (w *worker) receive(s *source, quota int) int {
 	kept := backlog && crowd && s.score < bulkScore && size < quota
 	shared := !queued && !kept && w.share(s, backlog || size >= stripedBytes && s.arrivals.striped())
 
+	w.mind()
 	now := mono.Now()
 	b.in.Drowsy = w.out.Drowsy
 	for i := range messages {

@@ -48,6 +48,8 @@ type worker struct {
 	napping bool
 	// drowsyUntil is a little after its last long sleep ended.
 	drowsyUntil mono.Time
+	// minding says that it owes Control a Leave.
+	minding bool
 	// rounds counts those with no break since counted.
 	rounds  int
 	counted mono.Time
@@ -58,9 +60,12 @@ type worker struct {
 func (pl *pool) work() {
 	w := &worker{pool: pl, wake: make(chan struct{}, 1), out: pl.plane.NewOutbound(pl.plane.NewIO())}
 	w.out.Spin = pl.cpuBudget.spin
+	defer w.stopMinding(false)
 	width, busySince := 1, mono.Now()
 	for !w.stopped.Load() {
-		ready, start := w.next(w.events[:width]), mono.Now()
+		ready := w.next(w.events[:width])
+		w.stopMinding(len(ready) == 0)
+		start := mono.Now()
 		if len(ready) == 0 {
 			w.rounds = 0
 			if w.park(w.wake) {
@@ -86,6 +91,21 @@ func (pl *pool) work() {
 			busySince, w.rounds = end, 0
 		}
 		width = w.nextWidth(width, len(ready), took, end)
+	}
+}
+
+// mind precedes a batch that may raise events.
+func (w *worker) mind() {
+	if w.out.Drowsy && !w.minding {
+		w.minding = true
+		w.listener.Mind()
+	}
+}
+
+func (w *worker) stopMinding(idle bool) {
+	if w.minding {
+		w.minding = false
+		w.listener.Leave(idle)
 	}
 }
 
