@@ -24,6 +24,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/nic"
 	"laneway/internal/observe"
+	"laneway/internal/offload"
 	"laneway/internal/packet"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
@@ -46,6 +47,7 @@ type parts struct {
 	plane       *plane.Plane
 	device      pump.Device
 	carrier     pump.Carrier
+	supers      offload.Supers
 	earlyAck    earlyAck
 	farPeers    *farPeers
 	control     *control
@@ -182,7 +184,7 @@ func (p *parts) notify(e plane.Event) (queued bool) {
 
 // start runs the data path, the timers and the workers until ctx ends.
 func (p *parts) start(ctx context.Context, group *errgroup.Group) {
-	group.Go(func() error { return pump.Run(ctx, p.plane, p.device, p.carrier, p.control) })
+	group.Go(func() error { return pump.Run(ctx, p.plane, p.device, p.carrier, p.control, &p.supers) })
 	group.Go(func() error { return p.edge.controlAlarm.run(ctx, p.control.ring) })
 	group.Go(func() error {
 		return p.edge.planeAlarm.run(ctx, func() { p.edge.planeAlarm.ringBy(p.plane.Expire(mono.Now())) })

@@ -1,6 +1,6 @@
 // Package offload converts between the super-packets that a TUN device reads
-// and writes and the datagram-sized pieces that cross the network. It copies no
-// payload and allocates nothing.
+// and writes and the datagram-sized pieces that cross the network. It allocates nothing
+// for a packet, and only a Rejoiner copies payload.
 package offload
 
 import (

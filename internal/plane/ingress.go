@@ -41,7 +41,6 @@ type Ingress struct {
 	unfinished unfinished
 	withheld   withheld
 	adopting   int // see adoptReads
-	supers     superPackets
 	overflows  *bound.Counts
 }
 

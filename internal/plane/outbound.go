@@ -28,10 +28,8 @@ const (
 	markerCopies = 2
 )
 
-// Queue is a source of packets, each with a virtio header. Read returns 0 when it has none.
-type Queue interface {
-	Read(buf []byte) (int, error)
-}
+// Queue is a source of packets.
+type Queue = offload.Queue
 
 // Outbound is one thread's state for carrying packets from the device to the network.
 type Outbound struct {
@@ -139,8 +137,13 @@ func (o *Outbound) lock(q *Ingress) {
 }
 
 // Full reports whether the batch must be stamped and flushed before more is gathered.
-func (o *Outbound) Full() bool {
-	return o.packets >= batchPackets || o.bytes > batchBytes && !o.Long || o.bytes > longBatchBytes
+func (o *Outbound) Full() bool { return o.fullWith(o.packets, o.bytes) }
+
+// Outlasts is offload.Batch's.
+func (o *Outbound) Outlasts(bytes int) bool { return !o.fullWith(o.packets+1, o.bytes+bytes) }
+
+func (o *Outbound) fullWith(packets, bytes int) bool {
+	return packets >= batchPackets || bytes > batchBytes && !o.Long || bytes > longBatchBytes
 }
 
 // Stamp gives what was gathered its place in the order. Flush must follow.
@@ -261,7 +264,6 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		f.planTail(it, now)
 	}
 	f.seen = now
-	q.supers.note(&it.Super)
 	f.place.Count(len(it.Data), it.Segments())
 	if it.Info.TCPFlags&packet.PSH != 0 && len(it.Data) < place.FullSegment {
 		f.place.CountCall(len(it.Data))

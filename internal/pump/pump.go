@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"laneway/internal/offload"
 	"laneway/internal/plane"
 )
 
@@ -35,6 +36,7 @@ type Control interface {
 type pump struct {
 	plane       *plane.Plane
 	listener    Control
+	supers      *offload.Supers
 	sources     []*source
 	light, bulk *pool
 	cpuBudget   cpuBudget
@@ -52,11 +54,11 @@ type pump struct {
 	spare   []*batch
 }
 
-// Run moves packets until ctx ends or a read fails.
-func Run(ctx context.Context, p *plane.Plane, device Device, carrier Carrier, control Control) error {
+// Run moves packets until ctx ends or a read fails. It counts the device's super-packets in supers.
+func Run(ctx context.Context, p *plane.Plane, device Device, carrier Carrier, control Control, supers *offload.Supers) error {
 	inner, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	pm := &pump{plane: p, listener: control, fail: fail, cpuBudget: cpuBudget{allowance: cores()}}
+	pm := &pump{plane: p, listener: control, supers: supers, fail: fail, cpuBudget: cpuBudget{allowance: cores()}}
 	queues := device.Queues()
 	for i, q := range queues {
 		pm.sources = append(pm.sources, &source{fd: q.FD(), queue: q, ingress: p.Ingress(i), lone: len(queues) == 1})

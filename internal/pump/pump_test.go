@@ -47,7 +47,7 @@ func TestEverySocketIsServedInOrderUntilTheEnd(t *testing.T) {
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error)
-	go func() { ended <- Run(ctx, p, NoDevice{}, UDP(ports), noControl{}) }()
+	go func() { ended <- Run(ctx, p, NoDevice{}, UDP(ports), noControl{}, nil) }()
 	defer func() {
 		if stop(); <-ended != nil {
 			t.Error("Run failed")

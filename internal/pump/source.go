@@ -121,7 +121,9 @@ func (s *source) unlist() {
 
 // gather reads a queue, and leaves its packets in w.out unless that is full.
 func (w *worker) gather(s *source, now mono.Time) {
-	read, err := w.out.Gather(s.ingress, s.queue, now)
+	w.rejoiner.Begin(s.queue, w.out)
+	read, err := w.out.Gather(s.ingress, &w.rejoiner, now)
+	w.rejoiner.End(w.supers)
 	if err != nil {
 		w.fail(fmt.Errorf("read from the device: %w", err))
 	}

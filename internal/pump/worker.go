@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/mono"
+	"laneway/internal/offload"
 	"laneway/internal/plane"
 )
 
@@ -31,8 +32,9 @@ const (
 // worker is one goroutine's buffers.
 type worker struct {
 	*pool
-	out   *plane.Outbound
-	batch *batch
+	out      *plane.Outbound
+	batch    *batch
+	rejoiner offload.Rejoiner
 	// gathered is the queues whose packets are in out, and that have yet to be put back.
 	gathered []*source
 	carried  load // in this round
