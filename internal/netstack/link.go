@@ -16,18 +16,18 @@ import (
 	"laneway/internal/pump"
 )
 
-var errChecksum = errors.New("wrong checksum")
-
 // link is gVisor's view of the overlay, and the pump's of gVisor. TCP's super-packets cross it whole and unsummed, as they do a TUN device.
 type link struct {
-	*channel.Endpoint // for its settings and its way in. Its own queue is not used
+	*channel.Endpoint // for its settings. Its own queue is not used
 	queues            []*queue
 	dropped           atomic.Uint64
+	// Packets go straight to these, as a NIC would have the checksums of all checked, or of none.
+	ipv4, ipv6 stack.NetworkEndpoint
 }
 
 func newLink(queues int) (*link, error) {
 	l := &link{Endpoint: channel.New(0, 0, "")}
-	l.LinkEPCapabilities, l.SupportedGSOKind = stack.CapabilityRXChecksumOffload, stack.HostGSOSupported
+	l.SupportedGSOKind = stack.HostGSOSupported
 	for range queues {
 		q, err := newQueue()
 		if err != nil {
@@ -101,29 +101,14 @@ func (w writer) Deliver(parts [][]byte) error {
 	for _, part := range parts[1:] {
 		whole = append(whole, part...)
 	}
-	if offload.KindOf(parts[0]) == offload.None && !sumsUp(whole) {
-		view.Release()
-		return errChecksum
-	}
-	family := header.IPv4ProtocolNumber
+	network := w.ipv4
 	if header.IPVersion(whole) == header.IPv6Version {
-		family = header.IPv6ProtocolNumber
+		network = w.ipv6
 	}
 	p := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithView(view)})
-	w.InjectInbound(family, p)
+	// Any other is checked, once it is whole: a gateway may pass on a damaged one, and two datagrams' fragments may have one ID.
+	p.RXChecksumValidated = offload.KindOf(parts[0]) != offload.None
+	network.HandlePacket(p)
 	p.DecRef()
 	return nil
-}
-
-// sumsUp checks a TCP or UDP packet that has a whole checksum, as a gateway may pass on one that was damaged behind it.
-// gVisor checks all of a link's or none.
-func sumsUp(b []byte) bool {
-	var info packet.Info
-	if packet.Parse(b, &info) != nil {
-		return false
-	}
-	l4 := b[info.L4:max(info.L4, min(len(b), offload.Length(b, info.V6)))]
-	fragment := info.FirstFragment || info.LaterFragment
-	hasSum := info.Proto == packet.TCP || info.Proto == packet.UDP && len(l4) >= packet.UDPHeaderLen && header.UDP(l4).Checksum() != 0
-	return fragment || !hasSum || packet.Sum(l4, packet.PseudoSum(&info.Flow, len(l4))) == 0xffff
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"sync/atomic"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
@@ -25,6 +27,14 @@ var (
 	receiveBuffer = tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: 256 << 10, Max: 8 << 20}
 )
 
+var (
+	// With RACK, gVisor takes a timeout for every other segment of a flight that is lost whole. The tunnel repeats tails in its place.
+	noRACK = tcpip.TCPRecovery(0)
+	// An outage doubles the timeout, and then passes for a round trip. So that is bounded, and the retries go on for a quarter of an hour.
+	maxTimeout = tcpip.TCPMaxRTOOption(1500 * time.Millisecond)
+	maxRetries = tcpip.TCPMaxRetriesOption(15 * time.Minute / time.Duration(maxTimeout))
+)
+
 // newTCP has Reno. gVisor's CUBIC takes many seconds over a loss in slow start. See journal/userspace.md.
 var newTCP = tcp.NewProtocol
 
@@ -33,6 +43,7 @@ type Stack struct {
 	*link
 	stack    *stack.Stack
 	networks []netip.Prefix
+	writers  atomic.Int64 // the connections that are in Write
 }
 
 // New returns a stack with those addresses, and so many queues.
@@ -47,10 +58,15 @@ func New(networks []netip.Prefix, cfg config.Tun, queues int) (*Stack, error) {
 		HandleLocal:        true,
 	})}
 	var errs []error
-	for _, option := range []tcpip.SettableTransportProtocolOption{&sendBuffer, &receiveBuffer} {
+	for _, option := range []tcpip.SettableTransportProtocolOption{&sendBuffer, &receiveBuffer, &noRACK, &maxTimeout, &maxRetries} {
 		errs = append(errs, translate(s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, option)))
 	}
 	errs = append(errs, translate(s.stack.CreateNIC(nic, l)))
+	for family, endpoint := range map[tcpip.NetworkProtocolNumber]*stack.NetworkEndpoint{ipv4.ProtocolNumber: &l.ipv4, ipv6.ProtocolNumber: &l.ipv6} {
+		var err tcpip.Error
+		*endpoint, err = s.stack.GetNetworkEndpoint(nic, family)
+		errs = append(errs, translate(err))
+	}
 	for _, n := range networks {
 		own := tcpip.ProtocolAddress{Protocol: familyOf(n.Addr()), AddressWithPrefix: withPrefix(n)}
 		errs = append(errs, translate(s.stack.AddProtocolAddress(nic, own, stack.AddressProperties{})))

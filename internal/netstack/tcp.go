@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
@@ -16,19 +17,22 @@ const (
 	// An idle connection is probed well within the firewall's tcp_timeout, and ends if its peer has gone.
 	keepAliveIdle, keepAliveGap = 2 * time.Minute, 15 * time.Second
 	backlog                     = 1024
+	// sendMemory holds 5 Gbit/s for 100 ms. gVisor bounds only each connection's buffer.
+	sendMemory, leastShare = 64 << 20, 32 << 10
 )
 
 // Conn is a TCP connection in the overlay.
 type Conn struct {
 	*gonet.TCPConn
 	endpoint tcpip.Endpoint
+	writers  *atomic.Int64 // the stack's
 }
 
-func newConn(events *waiter.Queue, e tcpip.Endpoint) *Conn {
+func (s *Stack) newConn(events *waiter.Queue, e tcpip.Endpoint) *Conn {
 	idle, gap := tcpip.KeepaliveIdleOption(keepAliveIdle), tcpip.KeepaliveIntervalOption(keepAliveGap)
 	_, _ = e.SetSockOpt(&idle), e.SetSockOpt(&gap) // TCP has both
 	e.SocketOptions().SetKeepAlive(true)
-	return &Conn{gonet.NewTCPConn(events, e), e}
+	return &Conn{gonet.NewTCPConn(events, e), e, &s.writers}
 }
 
 // Read lets the receive buffer grow, which gVisor leaves to its caller.
@@ -38,6 +42,16 @@ func (c *Conn) Read(b []byte) (int, error) {
 		c.endpoint.ModerateRecvBuf(n)
 	}
 	return n, err
+}
+
+// Write keeps the send buffer to an equal share of sendMemory, among the connections that have more to send.
+func (c *Conn) Write(b []byte) (int, error) {
+	share, options := max(sendMemory/c.writers.Add(1), leastShare), c.endpoint.SocketOptions()
+	defer c.writers.Add(-1)
+	if options.GetSendBufferSize() > share {
+		options.SetSendBufferSize(share, false) // which lets it grow again
+	}
+	return c.TCPConn.Write(b)
 }
 
 // Reset closes the connection so that its peer sees an error.
@@ -70,11 +84,12 @@ func (s *Stack) Dial(ctx context.Context, to netip.AddrPort) (*Conn, error) {
 		e.Close()
 		return nil, translate(err)
 	}
-	return newConn(events, e), nil
+	return s.newConn(events, e), nil
 }
 
 // Listener takes the calls to one port of all this host's overlay addresses.
 type Listener struct {
+	stack    *Stack
 	endpoint tcpip.Endpoint
 	ready    <-chan struct{}
 	closed   chan struct{}
@@ -97,7 +112,7 @@ func (s *Stack) Listen(port uint16) (*Listener, error) {
 	}
 	entry, ready := waiter.NewChannelEntry(waiter.ReadableEvents)
 	events.EventRegister(&entry)
-	return &Listener{e, ready, make(chan struct{})}, nil
+	return &Listener{s, e, ready, make(chan struct{})}, nil
 }
 
 // Accept waits for a connection. One goroutine at a time may call it.
@@ -105,7 +120,7 @@ func (l *Listener) Accept() (*Conn, error) {
 	for {
 		e, events, err := l.endpoint.Accept(nil)
 		if err == nil {
-			return newConn(events, e), nil
+			return l.stack.newConn(events, e), nil
 		}
 		select {
 		case <-l.ready:

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // A Stream is one end of a connection that is carried.
@@ -60,21 +61,37 @@ func (s *Server) Join(a, b Stream) {
 	_, _ = a.Close(), b.Close() // both have ended, or have been reset
 }
 
-// A direction reads into a buffer of smallBuffer bytes, and borrows a large one while its reads would fill that.
-const smallBuffer, largeBuffer = 2 << 10, 256 << 10
+// A direction reads into a buffer of smallBuffer bytes, and borrows a larger one while its reads would fill that.
+// That is only a medium one while over manyBorrowers have one, as each waits with it.
+const smallBuffer, manyBorrowers = 2 << 10, 128
 
-var largeBuffers = sync.Pool{New: func() any { return new([largeBuffer]byte) }}
+var (
+	mediumBuffers, largeBuffers = buffersOf(32 << 10), buffersOf(256 << 10)
+	borrowers                   atomic.Int32
+)
+
+func buffersOf(size int) *sync.Pool {
+	return &sync.Pool{New: func() any { return new(make([]byte, size)) }}
+}
+
+// passMuch is pass with a borrowed buffer.
+func passMuch(to io.Writer, from io.Reader) (int, error) {
+	pool := largeBuffers
+	if borrowers.Add(1) > manyBorrowers {
+		pool = mediumBuffers
+	}
+	defer borrowers.Add(-1)
+	buf := pool.Get().(*[]byte)
+	defer pool.Put(buf)
+	return pass(to, from, *buf)
+}
 
 func pour(to, from Stream) error {
 	small := make([]byte, smallBuffer)
 	for {
 		n, err := pass(to, from, small)
-		if n == smallBuffer && err == nil {
-			large := largeBuffers.Get().(*[largeBuffer]byte)
-			for n >= smallBuffer && err == nil {
-				n, err = pass(to, from, large[:])
-			}
-			largeBuffers.Put(large)
+		for n >= smallBuffer && err == nil {
+			n, err = passMuch(to, from)
 		}
 		if errors.Is(err, io.EOF) {
 			return to.CloseWrite()
