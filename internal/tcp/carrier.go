@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/mono"
@@ -25,7 +26,8 @@ type Carrier struct {
 	log      *slog.Logger
 	inboxes  []*inbox
 	mark     atomic.Uint32
-	listener *listener // nil unless it listens
+	listener *listener     // nil unless it listens
+	stall    time.Duration // stallTime, but in tests
 
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
@@ -39,7 +41,7 @@ type Carrier struct {
 
 // New returns one that neither listens nor dials.
 func New(udp pump.Carrier, log *slog.Logger) (*Carrier, error) {
-	c := &Carrier{udp: udp, log: log, sessions: map[netip.AddrPort]*session{}, accepted: map[sessionID]*session{}}
+	c := &Carrier{udp: udp, log: log, stall: stallTime, sessions: map[netip.AddrPort]*session{}, accepted: map[sessionID]*session{}}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	for range inboxes {
 		box, err := newInbox()

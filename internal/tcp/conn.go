@@ -3,6 +3,7 @@ package tcp
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
 	"math"
@@ -22,10 +23,10 @@ import (
 )
 
 const (
-	// A host that has read a run writes within answerTime, if only an empty message. A connection that brings nothing
+	// A host that has read a run writes within answerTime, if only its count. A connection that brings nothing
 	// for stallTime after a write, and for as long as it took to make, has stalled.
 	// The kernel could not tell that of the way beyond a proxy.
-	answerTime, stallTime = 100 * time.Millisecond, 800 * time.Millisecond
+	answerTime, stallTime = 100 * time.Millisecond, 400 * time.Millisecond
 	writeTime             = 10 * time.Second
 	// idleTime ends a pipe that its dialler has no use for. A tunnel is tested more often. Its peer waits twice as long.
 	idleTime = 30 * time.Second
@@ -38,6 +39,7 @@ const (
 var (
 	errReplaced = errors.New("the peer has connected again")
 	errSuspect  = errors.New("another connection has stalled")
+	errLags     = errors.New("it is too slow")
 	errStopped  = errors.New("this host has stopped")
 	errIdle     = errors.New("it is idle")
 )
@@ -46,6 +48,7 @@ var (
 type conn struct {
 	*pipe
 	ws  *websocket.Conn
+	raw *gathering
 	ctx context.Context
 	end context.CancelCauseFunc
 	// patience is stallTime, and how long it took to make from begun, which is a few round trips.
@@ -57,6 +60,8 @@ type conn struct {
 	// owed says that a run has been read since the last write.
 	owed  atomic.Bool
 	heard mono.Instant
+	// count is of the bytes of the runs that have been read.
+	count atomic.Uint64
 
 	stallMu  sync.Mutex
 	awaiting bool // a read deadline is set
@@ -64,7 +69,7 @@ type conn struct {
 
 // carry runs ws as the pipe's connection until it ends, and returns why.
 func (p *pipe) carry(ws *websocket.Conn, begun time.Time) error {
-	c := &conn{pipe: p, ws: ws, begun: begun, patience: stallTime + time.Since(begun)}
+	c := &conn{pipe: p, ws: ws, raw: ws.NetConn().(*tls.Conn).NetConn().(*gathering), begun: begun, patience: p.session.carrier.stall + time.Since(begun)}
 	c.blocked = time.AfterFunc(math.MaxInt64, c.checkBlocked)
 	defer c.blocked.Stop()
 	c.ctx, c.end = context.WithCancelCause(p.session.carrier.ctx)
@@ -74,10 +79,11 @@ func (p *pipe) carry(ws *websocket.Conn, begun time.Time) error {
 	both.Go(func() { c.end(c.read()) })
 	both.Go(func() { c.end(c.write()) })
 	<-c.ctx.Done()
-	_ = ws.NetConn().(*tls.Conn).NetConn().Close() // TLS would wait to say so
+	_ = c.raw.Close() // TLS would wait to say so
 	both.Wait()
 	p.detach(c)
 	err := context.Cause(c.ctx)
+	p.session.carrier.log.Debug("A connection by TCP ended", "addr", p.session.path.Addr, "pipe", p.number, "after", time.Since(begun), "patience", c.patience, "error", err)
 	// What stalls one, as a NAT that forgets, mostly stalls all. Traffic would find each out in turn.
 	if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() {
 		p.session.endUnheard(mono.Now().Add(-stallTime), errSuspect)
@@ -90,7 +96,7 @@ func (c *conn) write() error {
 	defer idle.Stop()
 	for answerSet := true; ; {
 		var err error
-		if queued := c.take(); queued != nil {
+		if queued := c.take(c); queued != nil {
 			c.await(true)
 			err = c.send(*queued)
 			release(queued)
@@ -106,7 +112,7 @@ func (c *conn) write() error {
 		case <-c.wake:
 		case <-answer.C:
 			if answerSet = false; c.owed.Load() {
-				err = c.send(nil)
+				err = c.send(make([]byte, countLen))
 			}
 		case <-idle.C:
 			if c.isIdle(mono.Now()) {
@@ -130,12 +136,13 @@ func (p *pipe) isIdle(now mono.Time) bool {
 
 func (c *conn) send(message []byte) error {
 	c.owed.Store(false)
+	binary.BigEndian.PutUint64(message, c.count.Load())
 	_ = c.ws.SetWriteDeadline(time.Now().Add(writeTime)) // it only stores that
 	c.writing.Store(true)
 	c.blocked.Reset(c.patience)
 	defer c.writing.Store(false)
 	defer c.blocked.Stop()
-	return c.ws.WriteMessage(websocket.BinaryMessage, message)
+	return c.raw.gather(func() error { return c.ws.WriteMessage(websocket.BinaryMessage, message) })
 }
 
 // checkBlocked ends a write that lasts while nothing is read. What was read as it began has ended await's wait.
@@ -164,14 +171,23 @@ func (c *conn) await(awaiting bool) {
 }
 
 func (c *conn) read() error {
-	for {
+	for count := make([]byte, countLen); ; {
 		_, message, err := c.ws.NextReader()
+		if err == nil {
+			_, err = io.ReadFull(message, count)
+		}
+		if err != nil {
+			return err
+		}
+		if c.confirm(c, binary.BigEndian.Uint64(count), mono.Now()) {
+			return errLags
+		}
 		for err == nil {
 			c.heard.Set(mono.Now())
 			c.await(false)
 			err = c.readRun(message)
 		}
-		if message == nil || !errors.Is(err, io.EOF) {
+		if !errors.Is(err, io.EOF) {
 			return err
 		}
 	}
@@ -184,21 +200,28 @@ func (c *conn) readRun(message io.Reader) error {
 		return err
 	}
 	h, s := wire.ParseRunHeader(header), c.session
-	if !c.owed.Swap(true) {
-		c.signal()
-	}
 	if !s.dialled() && s.proved.Get() == 0 && h.Length > strangerLength {
 		_, err := io.CopyN(io.Discard, message, int64(h.Length))
+		c.counted(h)
 		return err
 	}
 	data := runs.Get().(*[udp.SlotSize]byte)[:h.Length]
 	if _, err := io.ReadFull(message, data); err != nil {
 		return err
 	}
+	c.counted(h)
 	now := mono.Now()
 	s.pipes[pipeOf(h.Channel)].use(now)
 	c.inbox.add(c.ctx, udp.Message{Data: data, Segment: int(h.Segment), From: s.path.Addr, Carrier: s.path.Carrier, Channel: h.Channel, Stamp: now})
 	return nil
+}
+
+// counted follows the reading of a run.
+func (c *conn) counted(h wire.RunHeader) {
+	c.count.Add(wire.RunHeaderLen + uint64(h.Length))
+	if !c.owed.Swap(true) {
+		c.signal()
+	}
 }
 
 // setOptions is for the sockets of either end. An accepted one has its listener's.

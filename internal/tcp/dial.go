@@ -16,6 +16,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"laneway/internal/config"
 	"laneway/internal/mono"
 	"laneway/internal/webproxy"
 )
@@ -24,10 +25,10 @@ const (
 	urlPath                   = "/v1/tunnel"
 	sessionHeader, pipeHeader = "Laneway-Session", "Laneway-Pipe"
 
-	// connectTime is for TCP, a proxy, TLS and the WebSocket together.
+	// connectTime is for TCP, a proxy and TLS together.
 	connectTime = 5 * time.Second
-	// Up to racers connections are begun, stagger apart. Each has another port, and so may get past a dead path.
-	racers, stagger = 4, 250 * time.Millisecond
+	// Up to racers connections are begun, stagger apart. Each has another port and the next address, and so may get past a dead path or link.
+	racers, stagger = 6, 200 * time.Millisecond
 	// The pause before another try doubles from firstPause to lastPause.
 	firstPause, lastPause = 50 * time.Millisecond, 2 * time.Second
 	// frameSize is how much a dialler masks at once.
@@ -44,11 +45,13 @@ func (p *pipe) keepConnected() {
 	defer p.dialling.Store(false)
 	c, peer := p.session.carrier, p.session.path.Addr.Addr()
 	for pause := firstPause; !p.isIdle(mono.Now()); pause = min(2*pause, lastPause) {
-		begun := time.Now()
-		ws, err := p.connect()
+		if p.number > 0 && !p.awaitBase() {
+			return
+		}
+		ws, begun, err := p.connect()
 		if err == nil {
 			err = p.carry(ws, begun)
-			if time.Since(begun) > lastPause {
+			if time.Since(begun) > stallTime {
 				pause = firstPause
 			}
 		}
@@ -66,67 +69,107 @@ func (p *pipe) keepConnected() {
 	}
 }
 
-func (p *pipe) connect() (*websocket.Conn, error) {
-	s, c := p.session, p.session.carrier
+// awaitBase spares a relay that is slow or away all but one of a host's calls. It reports false once p has no more use.
+func (p *pipe) awaitBase() bool {
+	base := &p.session.pipes[0]
+	for base.use(mono.Now()); !base.open.Load(); time.Sleep(firstPause / 2) {
+		if p.isIdle(mono.Now()) || p.session.carrier.ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// connect also returns when the connection was begun.
+func (p *pipe) connect() (*websocket.Conn, time.Time, error) {
+	s := p.session
+	won := s.race()
+	if won.err != nil {
+		return nil, won.begun, won.err
+	}
+	ctx, cancel := context.WithTimeout(s.carrier.ctx, 2*(s.carrier.stall+time.Since(won.begun)))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = won.conn.NetConn().Close() })()
+	dialer := websocket.Dialer{
+		NetDialTLSContext: func(context.Context, string, string) (net.Conn, error) { return won.conn, nil },
+		WriteBufferSize:   frameSize, WriteBufferPool: &frames,
+	}
+	header := http.Header{sessionHeader: {hex.EncodeToString(s.id[:])}, pipeHeader: {strconv.Itoa(p.number)}}
+	ws, reply, err := dialer.DialContext(ctx, (&url.URL{Scheme: "wss", Host: won.remote.String(), Path: urlPath}).String(), header)
+	if err == nil {
+		s.turn.Store(won.turn)
+		return ws, won.begun, nil
+	}
+	s.turn.Store(won.turn + 1)
+	if reply != nil {
+		err = fmt.Errorf("it answered %q", reply.Status)
+	}
+	return nil, won.begun, fmt.Errorf("%s: %w", won.remote, err)
+}
+
+// racer is one try at a connection.
+type racer struct {
+	turn   uint32
+	remote config.HostPort
+	begun  time.Time
+	conn   *tls.Conn
+	err    error
+}
+
+// race returns the first that gets through TLS, whose packets are long both ways. It fails once all that have begun have.
+func (s *session) race() racer {
+	c := s.carrier
 	c.mu.RLock()
 	remotes := c.remotes[s.path.Addr.Addr()]
 	c.mu.RUnlock()
 	if len(remotes) == 0 {
-		return nil, errNoRemotes
+		return racer{err: errNoRemotes}
 	}
-	turn := s.turn.Load()
-	remote := remotes[int(turn)%len(remotes)].String()
 	ctx, cancel := context.WithTimeout(c.ctx, connectTime)
 	defer cancel()
-	keepOpen := func() bool { return true }
-	dialer := websocket.Dialer{
-		NetDialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			conn, err := c.race(ctx, remote)
-			if err == nil {
-				keepOpen = context.AfterFunc(ctx, func() { _ = conn.Close() })
-			}
-			return conn, err
-		},
-		// The tunnel's handshake proves who is there. So a proxy or balancer that ends TLS can do no more than a router can to UDP.
-		TLSClientConfig: &tls.Config{InsecureSkipVerify: true},
-		WriteBufferSize: frameSize, WriteBufferPool: &frames,
-	}
-	header := http.Header{sessionHeader: {hex.EncodeToString(s.id[:])}, pipeHeader: {strconv.Itoa(p.number)}}
-	ws, reply, err := dialer.DialContext(ctx, (&url.URL{Scheme: "wss", Host: remote, Path: urlPath}).String(), header)
-	if keepOpen(); err == nil {
-		return ws, nil
-	}
-	s.turn.CompareAndSwap(turn, turn+1)
-	if reply != nil {
-		err = fmt.Errorf("it answered %q", reply.Status)
-	}
-	return nil, fmt.Errorf("%s: %w", remote, err)
-}
-
-// race returns the first connection that is made, or the first failure.
-func (c *Carrier) race(ctx context.Context, remote string) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type outcome struct {
-		conn net.Conn
-		err  error
-	}
-	first, over := make(chan outcome), make(chan struct{})
+	ended, over := make(chan racer), make(chan struct{})
 	defer close(over)
-	kernel := &net.Dialer{Timeout: connectTime / 2, Control: c.setOptions}
-	try := func() {
-		conn, err := webproxy.Dial(ctx, kernel, remote, func() (net.Conn, error) { return kernel.DialContext(ctx, "tcp", remote) })
+	first, next := s.turn.Load(), time.NewTimer(0)
+	for begun, failed := uint32(0), uint32(0); ; {
 		select {
-		case first <- outcome{conn, err}:
-		case <-over:
-			if err == nil {
-				_ = conn.Close()
+		case <-next.C:
+			r := racer{turn: first + begun, remote: remotes[(first+begun)%uint32(len(remotes))], begun: time.Now()}
+			if begun++; begun < racers {
+				next.Reset(stagger)
+			}
+			go func() {
+				r.conn, r.err = c.dial(ctx, r.remote)
+				select {
+				case ended <- r:
+				case <-over:
+					if r.err == nil {
+						_ = r.conn.NetConn().Close()
+					}
+				}
+			}()
+		case r := <-ended:
+			if r.err == nil {
+				return r
+			}
+			if failed++; failed == begun {
+				s.turn.Store(first + 1)
+				return racer{err: fmt.Errorf("%s: %w", r.remote, r.err)}
 			}
 		}
 	}
-	for n := range racers {
-		defer time.AfterFunc(time.Duration(n)*stagger, try).Stop()
+}
+
+func (c *Carrier) dial(ctx context.Context, remote config.HostPort) (*tls.Conn, error) {
+	kernel := &net.Dialer{Timeout: connectTime / 2, Control: c.setOptions}
+	raw, err := webproxy.Dial(ctx, kernel, remote.String(), func() (net.Conn, error) { return kernel.DialContext(ctx, "tcp", remote.String()) })
+	if err != nil {
+		return nil, err
 	}
-	o := <-first
-	return o.conn, o.err
+	// The tunnel's handshake proves who is there. So a proxy or balancer that ends TLS can do no more than a router can to UDP.
+	conn := tls.Client(&gathering{Conn: raw}, &tls.Config{ServerName: remote.Host, InsecureSkipVerify: true})
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		return nil, err
+	}
+	return conn, nil
 }

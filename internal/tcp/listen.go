@@ -79,7 +79,9 @@ func (c *Carrier) Listen(addr string) error {
 	routes.Handle("GET "+urlPath, l)
 	l.server = &http.Server{Handler: routes, ConnContext: l.watch, MaxHeaderBytes: maxRequest, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)}
 	c.listener = l
-	c.running.Go(func() { _ = l.server.Serve(tls.NewListener(socket, &tls.Config{Certificates: certificate})) }) // until it is closed
+	c.running.Go(func() {
+		_ = l.server.Serve(tls.NewListener(gatheringListener{socket}, &tls.Config{Certificates: certificate}))
+	}) // until it is closed
 	return nil
 }
 

@@ -38,7 +38,7 @@ type session struct {
 	proved mono.Instant
 	// connections counts those of an accepted session. Carrier.mu guards it.
 	connections int
-	// turn picks a dialled one's remote address. It rises with each failure.
+	// turn picks a dialled one's remote address. It rises with each failure, and stays at one that works.
 	turn atomic.Uint32
 }
 
@@ -56,13 +56,13 @@ func (c *Carrier) newSession(id sessionID, path plane.Path) *session {
 
 func (s *session) dialled() bool { return s.path.Carrier == underlay.DialledTCP }
 
-// send queues for the channel's pipe. Any open one stands in while that is not, and with none the base's keeps a little.
+// send queues for the channel's pipe. Any open one stands in while that is not, unless it holds earlier runs, and with none the base's keeps a little.
 func (s *session) send(channel uint8, batches []plane.GSOBatch) (queued bool) {
 	now, own := mono.Now(), &s.pipes[pipeOf(channel)]
 	if own.use(now); len(batches) > 0 && proves(batches[0].Data) {
 		s.proved.Set(now)
 	}
-	if own.open.Load() {
+	if own.open.Load() || now < own.heldUntil.Get() {
 		return own.add(channel, batches, now)
 	}
 	for n := range s.pipes {

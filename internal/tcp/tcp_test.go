@@ -49,6 +49,7 @@ func newPair(t *testing.T) (hub, host end, addr string) {
 	t.Parallel()
 	open := func() end {
 		c := must(New(noUDP{}, slog.New(slog.DiscardHandler)))
+		c.stall = patience // as a busy machine would pass for a stall
 		t.Cleanup(func() { _ = c.Close() })
 		return end{c, t, udp.NewReader(1)}
 	}
@@ -152,8 +153,13 @@ func TestASessionKeepsItsPathAcrossConnections(t *testing.T) {
 		again = p.conn != nil && p.conn != old
 		p.mu.Unlock()
 	}
-	hub.send(back, 0, datagram(wire.TypeLaneControl, 0))
-	if _, from := host.receive(); from != toHub {
+	later := datagram(wire.TypeLaneControl, 1)
+	hub.send(back, 0, later)
+	m, from := host.receive()
+	if len(m.Data) < len(later) { // the first again, which had not been confirmed
+		m, from = host.receive()
+	}
+	if !bytes.Equal(m.Data, later) || from != toHub {
 		t.Errorf("it came by %+v", from)
 	}
 	if other := hub.join(newSessionID(), back.Addr); other.path == back {
@@ -175,7 +181,7 @@ func TestAQueueIsShortInBytesAndInTime(t *testing.T) {
 		for now := start; p.add(0, batch, now); {
 			now = start.Add(c.wait)
 		}
-		if got := len(*p.take()); got < c.want || got > c.want+wire.RunHeaderLen+len(batch[0].Data) {
+		if got := len(*p.take(c.conn)); got < c.want || got > c.want+wire.RunHeaderLen+len(batch[0].Data) {
 			t.Errorf("%s: it took %d bytes, want about %d", c.name, got, c.want)
 		}
 	}
