@@ -43,6 +43,7 @@ A seed repeats the faults, the load and the hashing of paths, but not the timing
 		Example: `  lanelab chaos
   lanelab chaos --duration 30m --real-clients --record run.json
   lanelab chaos --faults paths --binary ./laneway --nebula ./nebula-1.9.5 --nebula ./nebula-1.11.1
+  lanelab chaos --rented --hosts 4
   lanelab chaos --light --faults waves
   lanelab chaos --check run.json`,
 		Args: cobra.NoArgs,
@@ -57,6 +58,8 @@ A seed repeats the faults, the load and the hashing of paths, but not the timing
 	flags.StringArrayVar(&f.options.Nebula, "nebula", nil, "`path` of a Nebula binary; repeat it to mix releases (default the lab's four)")
 	flags.StringArrayVar(&f.sets, "set", nil, "an override of the Laneway hosts' configs, as KEY=VALUE; repeatable")
 	flags.StringSliceVar(&f.faults, "faults", []string{"paths", "hosts", "links", "upgrades"}, "`list` of what happens: paths or waves, hosts, links, upgrades")
+	flags.BoolVar(&f.options.Rented, "rented", false, "add a host with no UDP, one with no TUN device, and one with neither")
+	flags.BoolVar(&f.options.NoControl, "no-control", false, "save the CPU of the second fleet, and allow a wait after an outage a minute")
 	flags.BoolVar(&f.options.Light, "light", false, "send only UDP that is light, one-way or mostly idle, through NATs that forget in 15 s")
 	flags.DurationVar(&f.options.RoundTrip, "round-trip", 2*time.Millisecond, "of each plain link, before jitter; 0 makes the paths clean")
 	flags.StringVar(&f.options.Logs, "logs", "", "keep the daemons' logs in this `directory`")

@@ -114,6 +114,16 @@ func (h *Host) ChangeMappings() error {
 	return cmp.Or(h.masquerade(RandomPorts), h.ForgetFlows())
 }
 
+// BlockUDP has the host's NAT drop all of it, silently.
+func (h *Host) BlockUDP() error {
+	if h.options.NAT == NoNAT {
+		return errors.New(h.Name + " is not behind a NAT")
+	}
+	chain := inputChain()
+	chain.Name, chain.Hooknum = "forward", nftables.ChainHookForward
+	return setChain(h.edge.NS, chain, append(metaIs(expr.MetaKeyL4PROTO, []byte{unix.IPPROTO_UDP}), &expr.Verdict{Kind: expr.VerdictDrop}))
+}
+
 // ForgetFlows empties the state of the host's NAT or, if it has none, its firewall.
 func (h *Host) ForgetFlows() error {
 	return h.edge.NS.Do(func() error { return netlink.ConntrackTableFlush(netlink.ConntrackTable) })

@@ -183,7 +183,10 @@ func (r *Record) failover() Verdict {
 		refused := t.Received == 0 && slices.ContainsFunc(r.Faults, func(f Fault) bool {
 			return f.Kind == Kill && f.Parts(t.Pair) && t.At < f.end()+slack && t.At+t.Elapsed > f.At
 		})
-		if err := t.Err(); err != nil && !refused && !r.resetByCrash(&t) {
+		// Its program must be told, and not see an end.
+		_, ended := r.endedWithItsHost(&t)
+		ended = ended && t.Error != "" && !t.Corrupt
+		if err := t.Err(); err != nil && !refused && !ended && !r.resetByCrash(&t) {
 			v.violate("%v: %s started at %v: %v", t.Pair, t.Client, round(t.At), err)
 		}
 	}

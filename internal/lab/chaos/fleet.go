@@ -29,7 +29,9 @@ func natOf(index, hosts int) lab.NAT {
 	return map[int]lab.NAT{last - 2: lab.PortPreserving, last: lab.RandomPorts}[index]
 }
 
-func (r *run) behindNAT(h *lab.Host) bool { return natOf(h.Index, r.Hosts) != lab.NoNAT }
+func (r *run) behindNAT(h *lab.Host) bool {
+	return r.isRented(h) || natOf(h.Index, r.Hosts) != lab.NoNAT
+}
 
 // staticHosts lists every link of the public hosts. Pairs take turns to know each other by IPv4 and by IPv6.
 func (r *run) staticHosts(of *lab.Host) map[string][]string {
@@ -54,7 +56,7 @@ func (o Options) network() lab.Options {
 	return lab.Options{Paths: paths, Seed: o.Seed, Plain: o.RoundTrip > 0, Path: path, IPv6: true}
 }
 
-func (r *run) startFleet() error {
+func (r *run) addHosts() (hosts []Host, err error) {
 	for i := range r.Hosts {
 		o := lab.HostOptions{Name: hostName(i), NAT: natOf(i, r.Hosts)}
 		if slices.Contains(r.Faults, Links) && i%2 == 0 && o.NAT == lab.NoNAT && !r.record.IsControl {
@@ -65,13 +67,30 @@ func (r *run) startFleet() error {
 			o.NATTimeout = natTimeout
 		}
 		if _, err := r.lab.AddHost(o); err != nil {
-			return err
+			return nil, err
+		}
+		hosts = append(hosts, Host{Name: o.Name})
+	}
+	if !r.Rented {
+		return hosts, nil
+	}
+	for _, h := range rentedHosts {
+		if _, err := r.lab.AddHost(lab.HostOptions{Name: h.Name, NAT: lab.PortPreserving}); err != nil {
+			return nil, err
 		}
 	}
+	return append(hosts, rentedHosts...), nil
+}
+
+func (r *run) startFleet() error {
+	hosts, err := r.addHosts()
+	if err != nil {
+		return err
+	}
 	for _, h := range r.lab.Hosts {
-		host, binary := Host{Name: h.Name, Laneway: underTest(h) && !r.record.IsControl}, r.Binary
-		if !host.Laneway {
-			var err error
+		host, binary := hosts[h.Index], r.Binary
+		if host.Laneway = r.underTest(h) && !r.record.IsControl; !host.Laneway {
+			host = Host{Name: h.Name}
 			if host.Version, binary, err = r.nebula(h.Index / 2); err != nil {
 				return err
 			}
@@ -84,6 +103,9 @@ func (r *run) startFleet() error {
 		if host.Laneway {
 			o.Settings["lanes.stripe"] = h.Index/2%2 == 1
 			o.Settings = o.Settings.With(r.Settings)
+			if err := r.confine(h, host, &o); err != nil {
+				return err
+			}
 		}
 		if host.Laneway && r.Logs != "" {
 			o.Settings["logging.level"] = "debug" // which has every move
@@ -96,7 +118,7 @@ func (r *run) startFleet() error {
 	}
 	r.Diary = NewDiary(time.Now(), r.Progress)
 	r.record.Start = r.start
-	r.Say(fmt.Sprintf("seed %d: %d hosts on %d paths of %v", r.Seed, r.Hosts, paths, r.PathRate))
+	r.Say(fmt.Sprintf("seed %d: %d hosts on %d paths of %v", r.Seed, len(hosts), paths, r.PathRate))
 	return nil
 }
 

@@ -17,8 +17,11 @@ import (
 // whole datagrams among fragmented ones.
 var sizeMixes = [][]int{{64}, {1300}, {200, 900, 64, 3000}}
 
+// steadyStreams is how many connections each direction of a pair keeps busy.
+const steadyStreams = 2
+
 // underTest reports whether a host runs Laneway, or in the control stands in for one that does.
-func underTest(h *lab.Host) bool { return h.Index%2 == 0 }
+func (r *run) underTest(h *lab.Host) bool { return h.Index%2 == 0 || r.isRented(h) }
 
 // startLoad gives pairs steady UDP and TCP at very different rates, and has
 // every host pull files in bursts. The direct Laneway pairs without the first host get
@@ -28,8 +31,8 @@ func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 	hosts := r.lab.Hosts
 	for _, from := range hosts {
 		for _, to := range hosts {
-			ours := underTest(from) && underTest(to)
-			relayed := r.behindNAT(from) && r.behindNAT(to)
+			ours := r.underTest(from) && r.underTest(to)
+			relayed := r.behindNAT(from) && r.behindNAT(to) || r.isRented(from) || r.isRented(to)
 			if from == to || ours && from != hosts[0] && to != hosts[0] && !relayed {
 				continue
 			}
@@ -41,7 +44,7 @@ func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 			seed := rng.Uint64()
 			group.Go(func() error { return r.steadyTCP(ctx, from, to, share, seed) })
 			for i, sizes := range sizeMixes {
-				o := traffic.UDPOptions{Rate: max(share/8/1500, 50), Sizes: sizes, Seed: seed + uint64(i)}
+				o := traffic.UDPOptions{Rate: max(share/8/1500, 50), Sizes: sizes, Seed: seed + uint64(i), Port: r.pairPort(from, to, steadyStreams+i)}
 				group.Go(func() error { return r.steadyUDP(ctx, from, to, o) })
 			}
 		}
@@ -57,8 +60,8 @@ func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 }
 
 func (r *run) steadyTCP(ctx context.Context, from, to *lab.Host, rate float64, seed uint64) error {
-	result, err := traffic.Bulk(ctx, from.Tunnelled(), to.Tunnelled(),
-		traffic.BulkOptions{Streams: 2, Rate: rate, Congestion: "cubic", Grace: recoveryLimit, Seed: seed})
+	result, err := traffic.Bulk(ctx, r.end(from), r.end(to),
+		traffic.BulkOptions{Streams: steadyStreams, Rate: rate, Congestion: "cubic", Grace: recoveryLimit, Seed: seed, Port: r.pairPort(from, to, 0)})
 	if err != nil {
 		return err
 	}
@@ -74,7 +77,7 @@ func (r *run) addTransfer(t Transfer) {
 }
 
 func (r *run) steadyUDP(ctx context.Context, from, to *lab.Host, o traffic.UDPOptions) error {
-	result, err := traffic.UDP(ctx, from.Tunnelled(), to.Tunnelled(), o)
+	result, err := traffic.UDP(ctx, r.end(from), r.end(to), o)
 	if err != nil {
 		return err
 	}
@@ -86,7 +89,7 @@ func (r *run) steadyUDP(ctx context.Context, from, to *lab.Host, o traffic.UDPOp
 func (r *run) bursts(ctx context.Context) error {
 	var servers []netip.AddrPort
 	for _, h := range r.lab.Hosts {
-		s, err := traffic.Serve(h.Tunnelled(), 0, "cubic")
+		s, err := traffic.Serve(r.end(h), r.serverPort(h), "cubic")
 		if err != nil {
 			return err
 		}
@@ -97,7 +100,7 @@ func (r *run) bursts(ctx context.Context) error {
 	for i, client := range r.lab.Hosts {
 		group.Go(func() error {
 			others := slices.Delete(slices.Clone(r.lab.Hosts), i, i+1)
-			result, err := traffic.Zipf(ctx, []traffic.Endpoint{client.Tunnelled()}, slices.Delete(slices.Clone(servers), i, i+1), traffic.ZipfOptions{
+			result, err := traffic.Zipf(ctx, []traffic.Endpoint{r.end(client)}, slices.Delete(slices.Clone(servers), i, i+1), traffic.ZipfOptions{
 				MaxSize: int64(r.PathRate / 8 / 2), Parallel: 2, Think: 500 * time.Millisecond, Grace: recoveryLimit, Seed: r.record.Seed + uint64(i),
 			})
 			if err != nil {

@@ -47,6 +47,9 @@ type Host struct {
 	Name    string `json:"name"`
 	Laneway bool   `json:"laneway"`
 	Version string `json:"version,omitempty"` // of a Nebula host
+	// Userspace and NoUDP say that it has no TUN device, and that only TCP leaves its network.
+	Userspace bool `json:"userspace,omitempty"`
+	NoUDP     bool `json:"no_udp,omitempty"`
 }
 
 // Routes counts the Laneway hosts' peers by how they were reached once the faults were over.

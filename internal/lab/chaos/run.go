@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -33,6 +34,8 @@ type Options struct {
 	// Settings overrides the configs of the hosts that run it.
 	Settings lab.Settings
 	Hosts    int // every second one runs a Nebula release; natOf says which are behind NATs
+	// Rented adds three Laneway hosts: one with no UDP, one with no TUN device, and one with neither.
+	Rented bool
 	// Nebula holds binaries for the Nebula hosts to take in turn. If it is empty, they take the lab's releases.
 	Nebula []string
 	Faults []Group
@@ -60,8 +63,8 @@ func (o Options) validate() error {
 		return fmt.Errorf("the faults must be some of %s, %s, %s, %s and %s, not %q", Paths, Waves, Hosts, Links, Upgrades, o.Faults)
 	case slices.Contains(o.Faults, Paths) && slices.Contains(o.Faults, Waves):
 		return fmt.Errorf("a run has %s or %s, not both", Paths, Waves)
-	case o.Light && len(o.Clients) > 0:
-		return errors.New("a light load has no real clients")
+	case o.Light && (len(o.Clients) > 0 || o.Rented):
+		return errors.New("a light load has no real clients and no rented hosts")
 	case o.Duration < MinDuration:
 		return fmt.Errorf("a run needs at least %v, not %v", MinDuration, o.Duration)
 	case o.PathRate < 10*lab.Mbit:
@@ -168,6 +171,7 @@ func (r *run) readRecorder(recorder *Recorder) {
 	ledger.forgetLosses()
 	r.Locked(func() {
 		r.record.Ledger, r.record.Segments, r.record.Overdue = ledger, recorder.orders.result(names), r.lab.Overdue()
+		r.record.forgetUntapped(names)
 		if r.record.EarlyAck = r.Settings["lanes.early_ack"] == true; r.record.EarlyAck {
 			r.record.forgetAnswered(names)
 		}
@@ -221,7 +225,11 @@ func (r *run) loadAndBreak(ctx context.Context) error {
 		return nil
 	})
 	var oneHost sync.Mutex // a fault that overruns holds up the next
-	for _, f := range Schedule(r.record.Seed, r.Faults, r.Duration, r.Hosts, paths) {
+	faults := Schedule(r.record.Seed, r.Faults, r.Duration, r.Hosts, paths)
+	if r.Rented {
+		dealToRented(r.record.Seed, faults)
+	}
+	for _, f := range faults {
 		group.Go(func() error {
 			if r.record.IsControl && (f.Kind.in(Links) || f.Kind.in(Upgrades)) || !traffic.Sleep(ctx, f.At) {
 				return nil
@@ -263,12 +271,11 @@ func (r *run) unreachable(ctx context.Context, chosen func(Pair) bool) (silent [
 		for _, b := range r.lab.Hosts[i+1:] {
 			if pair := (Pair{a.Name, b.Name}); chosen(pair) {
 				group.Go(func() error {
-					const interval = 100 * time.Millisecond
-					p, err := traffic.Ping(ctx, a.Tunnelled(), b.Overlay, traffic.PingOptions{UntilReply: true, Interval: interval, Count: int(recoveryLimit / interval)})
+					answered, err := r.ping(ctx, a, b)
 					if err != nil {
 						return fmt.Errorf("%v: %w", pair, err)
 					}
-					if p.Received == 0 {
+					if !answered {
 						r.Locked(func() { silent = append(silent, pair) })
 					}
 					return nil
@@ -278,6 +285,20 @@ func (r *run) unreachable(ctx context.Context, chosen func(Pair) bool) (silent [
 	}
 	err = errors.Join(group.Wait(), ctx.Err())
 	return silent, err
+}
+
+// ping reports whether to answers within recoveryLimit. A host in user space has only its daemon's ping.
+func (r *run) ping(ctx context.Context, from, to *lab.Host) (answered bool, err error) {
+	const interval = 100 * time.Millisecond
+	if r.record.userspace(from.Name) {
+		for start := time.Now(); !answered && time.Since(start) < recoveryLimit && traffic.Sleep(ctx, interval); {
+			p, err := r.daemons[from.Index].API().Ping(ctx, to.Overlay.String())
+			answered = err == nil && !p.Lanes[0].Lost
+		}
+		return answered, nil
+	}
+	p, err := traffic.Ping(ctx, from.Tunnelled(), to.Overlay, traffic.PingOptions{UntilReply: true, Interval: interval, Count: int(recoveryLimit / interval)})
+	return err == nil && p.Received > 0, err
 }
 
 // recordWire records what Laneway hosts send to Nebula hosts, until stop.
@@ -301,11 +322,14 @@ func (r *run) recordWire() (stop func(), err error) {
 				more = traffic.Sleep(ctx, 250*time.Millisecond)
 				datagrams := c.Take()
 				for i, sender := range senders {
-					recorders[i].Pair = Pair{sender.Name, h.Name}
+					recorders[i].Pair, recorders[i].opensFrames = Pair{sender.Name, h.Name}, r.Rented
 					recorders[i].readHost(r.start, sender, datagrams, r.lab.PathOf)
 				}
 			}
-			for _, w := range recorders {
+			for i, w := range recorders {
+				if r.isRented(senders[i]) { // which may never go direct, so any reply may have been its own
+					w.RelayedReplies = slices.Sorted(maps.Values(w.relayed))
+				}
 				r.Locked(func() { r.record.Wire = append(r.record.Wire, w.Wire) })
 			}
 		})
@@ -317,6 +341,9 @@ func (r *run) recordWire() (stop func(), err error) {
 // lighthouse. Either would open a new tunnel, the first with a closed TCP connection's last retry.
 // It then waits out the call-backs that the lighthouse has already asked for, which no reload cancels.
 func (r *run) silence(ctx context.Context) error {
+	if r.Rented { // no rule silences a stack in user space, which reports the datagrams that it could not put together
+		traffic.Sleep(ctx, reassemblyTime)
+	}
 	for _, h := range r.lab.Hosts {
 		rule := netlink.NewRule()
 		rule.Type, rule.Priority = unix.FR_ACT_BLACKHOLE, 1

@@ -68,6 +68,9 @@ func (r *Record) waits() (all []wait) {
 		add(wait{Pair: d.Pair, client: "UDP"}, d.At, d.Gaps)
 	}
 	for _, t := range r.Transfers {
+		if at, ended := r.endedWithItsHost(&t); ended && t.Error != "" {
+			t.Long = slices.DeleteFunc(slices.Clone(t.Long), func(g traffic.Gap) bool { return t.At+g.At+g.Length > at })
+		}
 		add(wait{Pair: t.Pair, client: t.Client, lost: t.LostAt}, t.At, t.Gaps)
 	}
 	return all

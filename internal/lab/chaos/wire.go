@@ -15,6 +15,7 @@ import (
 // Nebula's datagram, as far as an onlooker can read it.
 const (
 	headerLen  = 16
+	tagLen     = 16
 	x25519Len  = 32
 	maxTunnels = 4096
 
@@ -47,6 +48,8 @@ type WireRecorder struct {
 	changes                 int           // in the second that holds it
 	// relayed has when each message 2 first came through a relay, by its index. Only the sender's own use of that shows whose it was.
 	relayed map[uint32]time.Duration
+	// opensFrames has what a relay's frames carry judged too.
+	opensFrames bool
 }
 
 // Read takes the sender's datagrams from a capture at the Nebula host.
@@ -84,7 +87,11 @@ func (w *WireRecorder) readHost(start time.Time, sender *lab.Host, captured []la
 
 func (w *WireRecorder) see(at time.Duration, port uint16, b []byte) {
 	w.Datagrams++
-	if reason := foreign(b); reason != "" {
+	reason := foreign(b)
+	if w.opensFrames && reason == "" && isFrame(b) {
+		reason = foreign(b[headerLen : len(b)-tagLen])
+	}
+	if reason != "" {
 		if w.Foreign == nil {
 			w.Foreign = map[string]int{}
 		}
@@ -109,9 +116,13 @@ func (w *WireRecorder) see(at time.Duration, port uint16, b []byte) {
 	}
 }
 
+func isFrame(b []byte) bool {
+	return len(b) >= 2*headerLen && b[0]&0x0f == typeData && b[1] == subtypeRelay
+}
+
 // seeRelayed takes a datagram from any host, which may be a relay frame with a message 2.
 func (w *WireRecorder) seeRelayed(at time.Duration, b []byte) {
-	if len(b) < 2*headerLen || b[0]&0x0f != typeData || b[1] != subtypeRelay || len(w.relayed) == maxTunnels {
+	if !isFrame(b) || len(w.relayed) == maxTunnels {
 		return
 	}
 	if w.relayed == nil {

@@ -25,7 +25,7 @@ type BulkOptions struct {
 	Rate       float64       // bits a second per stream; 0 is no limit
 	Grace      time.Duration // how long data in flight may take after that; default 10 s
 	Seed       uint64
-	Port       uint16 // the one that a single stream connects to; default any
+	Port       uint16 // the one that the first stream connects to, and upwards; default any
 }
 
 // BulkResult is the record of parallel TCP transfers.
@@ -73,7 +73,11 @@ func Bulk(ctx context.Context, client, server Endpoint, o BulkOptions) (*BulkRes
 	// A listener per stream pairs the two ends without a word on the wire.
 	listeners := make([]*net.TCPListener, max(o.Streams, 1))
 	for i := range listeners {
-		ln, err := server.listenTCP(o.Port, o.Congestion)
+		port := o.Port
+		if port != 0 {
+			port += uint16(i)
+		}
+		ln, err := server.listenTCP(port, o.Congestion)
 		if err != nil {
 			return nil, fmt.Errorf("bulk transfer: %w", err)
 		}

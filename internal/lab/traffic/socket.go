@@ -122,7 +122,7 @@ func (e Endpoint) dialTCP(ctx context.Context, to netip.AddrPort, congestion str
 	dialer := net.Dialer{Control: congestionControl(congestion), KeepAlive: -1}
 	dialer.SetMultipathTCP(e.Multipath)
 	err = e.do(func() (err error) {
-		conn, err = dialer.DialTCP(ctx, "tcp", e.source(unix.IPPROTO_TCP, to), to)
+		conn, err = dialer.DialTCP(ctx, "tcp", e.source(unix.IPPROTO_TCP, to), e.reach(to))
 		return err
 	})
 	if err != nil || !e.Multipath {

@@ -25,6 +25,16 @@ type Endpoint struct {
 	SourcePort func(protocol uint8, to netip.AddrPort) uint16
 	// Multipath makes its connections MPTCP's. One that falls back to TCP is an error.
 	Multipath bool
+	// Mapped says that a daemon in user space maps its ports. So it calls a peer's at loopback, and is called from its own address.
+	Mapped bool
+}
+
+// reach returns what to call for a peer's port.
+func (e Endpoint) reach(to netip.AddrPort) netip.AddrPort {
+	if e.Mapped {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), to.Port())
+	}
+	return to
 }
 
 func (e Endpoint) source(protocol uint8, to netip.AddrPort) netip.AddrPort {

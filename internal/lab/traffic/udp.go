@@ -103,6 +103,9 @@ func ListenUDP(at Endpoint, sender netip.Addr, o UDPOptions) (*Sink, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for UDP: %w", err)
 	}
+	if at.Mapped {
+		sender = at.Addr
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	k := &Sink{start: time.Now(), stop: stop}
 	for i, f := range flows {
@@ -204,7 +207,7 @@ func SendUDP(ctx context.Context, from Endpoint, to []netip.AddrPort, o UDPOptio
 	sockets := make([]socket, len(flows))
 	for i := range flows {
 		sockets[i], _, err = from.openUDP(unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, func() (*net.UDPConn, error) {
-			return net.DialUDP("udp", net.UDPAddrFromAddrPort(from.source(unix.IPPROTO_UDP, to[i])), net.UDPAddrFromAddrPort(to[i]))
+			return net.DialUDP("udp", net.UDPAddrFromAddrPort(from.source(unix.IPPROTO_UDP, to[i])), net.UDPAddrFromAddrPort(from.reach(to[i])))
 		})
 		if err != nil {
 			return Offered{}, fmt.Errorf("send UDP: %w", err)
