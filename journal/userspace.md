@@ -47,8 +47,25 @@ Mbit/s for 8 transfers, each run in turn, on four vCPUs of a machine whose other
 | To Nebula, 20 ms, 0.1% loss | 136, 136 | 163, 172 | 166, 168 |
 | To Nebula, unshaped | 1,827, 1,755 | 2,258, 1,666 | 2,217, 1,540 |
 
-With TUN devices, one run each: 1,492, 1,000, 143 and 1,866. Reno beats CUBIC wherever there is loss, and costs 20 MB more. Turning RACK off is not clearly better, and gives up the tail-loss probe that calls need, so it stays on.
+With TUN devices, one run each: 1,492, 1,000, 143 and 1,866. Reno beats CUBIC wherever there is loss, and costs 20 MB more. Turning RACK off was not clearly better here, and it stayed on [until an outage was tried](#rack-after-an-outage).
 gVisor has no way to plug in another controller. The root cause is the loss that a flow sees before repair covers it.
+
+## RACK after an outage
+
+Uploads [crawled for a minute](bugs/slow-after-an-outage.md#fixed-a-sender-in-user-space-crawled-after-an-outage) after a cut. Two stacks joined in memory show it: one flight and its first retries are dropped, and 20 s later the transfer had gained 290 kB, with 98 timeouts.
+
+The cause, by reading `snd.go` and `rack.go`: a timeout sends one segment. Its acknowledgement has RACK mark the rest of the flight as lost, and enter SACK recovery, with a window of 5. But the count of what is in flight comes from the scoreboard, which has no SACK to go by, and so still holds the whole flight.
+One more segment leaves, and the next waits for another timeout. With RACK off, a timeout is followed by slow start, and the same transfer ends in 0.6 s.
+
+The outage also passes for a round trip, which is why the gaps were 13 s. So the timeout is bounded at 1.5 s, with 600 retries.
+
+**Wrong guess:** that calls need the tail-loss probe. The tunnel's own tails stand in for it. On 80 ms with 1% loss, short connections had a median of 165 ms and a p99 of 1.17 s with RACK, without it, and with a TUN device. The slowest lose their SYN.
+Eight uploads, one run each with RACK and without: 1,379 and 1,471 Mbit/s on 20 ms with 0.1% loss, 1,026 and 1,168 on 80 ms, and 712 and 593 with 1% loss there.
+
+## A wrong datagram
+
+The first chaos with such hosts delivered one corrupt datagram in 330,878, between two of them. The link could not check a fragment's checksum, and had told gVisor that all were checked.
+gVisor also draws each IP ID at random, and keeps a stray fragment for 30 s. So after a loss, by reading, a later datagram could be put together with another's part. Packets now go straight to the IP layer, with a mark of their own for whether they need checking, and our check is gone.
 
 ## Result, and the cost to others
 

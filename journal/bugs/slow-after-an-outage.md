@@ -1,6 +1,6 @@
 # Partly open: a flow can wait over 3 s after a host's outage has ended
 
-> **Open: flows take over 3 s to resume.** After an outage TCP waits out its own timeouts if its host runs Nebula or had no daemon, or if its reader's runs Nebula and had shut the window. Bulk transfers resume at once after an outage of 10 s or more, but Linux can then stall one again for as long, and one sent from user space can crawl for a minute.
+> **Open: flows take over 3 s to resume.** After an outage TCP waits out its own timeouts if its host runs Nebula or had no daemon, or if its reader's runs Nebula and had shut the window. Bulk transfers resume at once after an outage of 10 s or more, but Linux can then stall one again for as long.
 
 **Found by** earlier chaos runs ([the fourth closing check](../checks/closing-check-4.md)): TCP waited up to 4.5 s between Laneway hosts and 9.4 s with Nebula, and UDP 0.6 and 1.3 s. CI allowed 60 s and said nothing.
 
@@ -179,9 +179,7 @@ The answer to its retry echoes a timestamp from before the cut. Linux measures a
 | Keep the stream through the outage | The missing segments were dropped before it, to slow TCP. To send them now would break the order |
 | Clear the echo in that one acknowledgement, so that Linux measures nothing | By reading, the stall would then be 0.3 s, and BBR's of 4 s would go too. But the tunnel is to be transparent |
 
-## A sender in user space crawls after an outage
+## Fixed: a sender in user space crawled after an outage
 
 Six uploads of 8 MB went through `userspace.forward`, over paths of 20 Mbit/s and a cut of 13 s. All resumed within 0.5 s. But in 3 of 4 runs, one or two then crawled, or the run had not ended after a minute. The gaps between one's reads were 13.1, 11.3, 9.7, 8.3 and 7.0 s.
-That looks like one timeout for each lost segment, from a round trip that the outage has taught gVisor's TCP. It was not traced further. No byte was wrong.
-
-**Tried:** `TCPMaxRTOOption` of 2 s, with `TCPMaxRetriesOption` of 450. No gap was then over 2 s, but some connection still crawled in 2 of 6 runs, and a third had not ended after 45 s. It was not kept, as the fault is that each hole needs a timeout.
+No byte was wrong. A bound of 2 s on the timeout alone left some connection crawling in 2 of 6 runs, as each hole still needed a timeout. [The cause was gVisor's RACK](../userspace.md#rack-after-an-outage).
