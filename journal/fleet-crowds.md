@@ -69,3 +69,45 @@ The two were built and timed together. `BenchmarkCrowd` had 9,500 hosts, which i
 | All have renewed | 13.0, 10.2, 19.7 | 6.6, 9.7, 6.8 |
 | A revocation meanwhile | 0.5, 0.7, 1.0 | 0.8, 0.6, 0.5 |
 | All are back after a restart, which is mostly TLS | 11.1, 9.3, 13.0 | 10.3, 11.0, 10.4 |
+
+## At the full 10,000
+
+`BenchmarkCrowd` now plays its hosts from a process for each 5,000, so the limit on open files no longer binds. The testers' `stress-fleet` has real programs in two namespaces.
+In both, the crowd and PostgreSQL share the authority's four cores. All runs are of 7fb4d868's code, and are listed.
+
+| Seconds, to the last host | SQLite | PostgreSQL | Target |
+|---|---|---|---|
+| **`BenchmarkCrowd`**: three at once and `BenchmarkFleet`, on separate cores of a VM of 32 vCPUs that ran nothing else | | | |
+| 10,000 join | 14.5, 14.9, **15.1** | 12.6, 12.3, 12.6 | 15 |
+| They renew | 10.9, 10.7, 10.3 | 10.0, 11.2, 10.2 | 15 |
+| A revocation meanwhile | 1.3, 1.6, 1.8 | 1.1, 1.6, 1.4 | 2 |
+| They return after a restart | 11.8, 12.0, 11.3 | 12.4, 12.3, 11.3 | 15 |
+| **`stress-fleet`**: the databases in turn, as a busy VM grew quieter | | | |
+| 10,000 join | 14.0, 10.7, 7.8 | **15.7**, 13.9, 8.0 | 15 |
+| A revocation | 1.3, 0.9, 0.8 | 1.2, 0.9, 0.6 | 2 |
+| They return after a SIGKILL | 11.7, 7.7, 5.9 | 11.7, 9.5, 8.8 | 15 |
+| 900 join, with 10 ms for each flush | 1.7, 1.6, 1.7 | 2.0, 1.6, 1.4 | 10 |
+
+Two runs of twelve missed 15 s, by 0.1 and 0.7. Every host got in each time, and `stress-fleet` found exactly 10,000 on record.
+The same build took from 7.8 to 14.0 s with no steal, so a vCPU's speed here varies about twofold with its neighbours.
+
+What stands in the way is CPU, and half of it is the crowd's: 17 to 22 s each for it and the authority. In one more run, of 11.8 s on SQLite, the authority used 18.5 s: 4.8 on TLS, 4.6 in the database, 1.3 on collecting garbage and 0.9 on hosts' proofs.
+Plain X25519 in place of the hybrid with ML-KEM would save about 1.5 s of that, and a little more at the crowd. It was not tried, as a token's secret crosses that connection.
+
+## Each command at 10,000
+
+`BenchmarkFleet` runs the real agents, which verify, apply and store each policy, on the authority's cores. A time runs until the command returns, so it includes the last host's confirmation. Once each:
+
+| Seconds | SQLite, 8 cores of the VM above | SQLite, 4 cores of a busy VM | PostgreSQL, the same |
+|---|---|---|---|
+| `token`, `token --replace`, `export` | 0.1 | 0.1 to 0.2 | 0.2 to 0.5 |
+| `status`, `log`, `report` with no traffic | 0.4 to 0.5 | 0.4 to 0.6 | 0.4 to 0.6 |
+| `policy --test` | 0.7 | 0.8 | 0.7 |
+| `backup` | 2.2 | 2.3 | 1.8 |
+| `revoke` | 2.8 | 5.7 | 4.6 |
+| `groups` | 4.5 | 8.3 | 9.4 |
+| `policy`, with new settings | 8.8 | 18.4 | 16.5 |
+| `rotate-ca`, with its fixed wait of 15 | 31.5 | 45.5 | 43.3 |
+
+The worst was settings, which [failed outright](fleet-settings.md#at-10000-hosts). The profile showed two needless scans too.
+Once a host had been revoked, each beat read every name and address, for a plain `UNION`. And most commands decoded every report, to choose among keys when no machine had two. The first fell from 4% of the authority's and the commands' CPU to about 1%, and the second from 2% to none. Neither shows in the times.

@@ -17,6 +17,7 @@ Each cure changes who is let in, and [most of the fleet's bugs](fleet-rights.md)
 - The token names a key, and not a name. So it dies with a revocation of that machine, and of two tokens only the first works.
 - It copies the rights at the join, and not those at its making, or it would undo a demotion.
 - It takes only a new key, or it could give a second host the name, or hand a certificate back.
+- The command waits for the authority to catch up. It failed at once in the second after a start, and advised `--trust-database`.
 - A lighthouse is refused. Revoking its key in a join would drop a ledger with none of the checks that `fleet policy` and `revoke` make.
 
 ## `--until`
@@ -34,5 +35,12 @@ Two ways round the date showed on reading. Any host may join again with another 
 
 It is a revocation with a mark, for ephemeral hosts alone. For those `Expel` makes no expulsion, so 500 that leave do not push the last 1,000 real ones out of the policy. It shares the joins' transactions.
 
-Another host could be given its address at once only if every peer had the blocklist, and a Nebula on an export has not. So it is free when the certificate ends, as before. The name is free at once.
+Another host could be given its address at once only if every peer had the blocklist, and a Nebula on an export has not. The name is free at once. The address at first waited for the certificate's end, so a small network with much churn refused joins for up to 12 hours.
+
+| When the address is given out | Against it |
+|---|---|
+| At once, as any other | To a peer with no blocklist, a discarded disk's key passes for the new holder, and that would be routine |
+| Once every host has confirmed the blocklist | One spot host that died without leaving holds every address back |
+| **Only if the network has no other, the longest vacant first** | Chosen. The risk is that of `--replace`, and arises only where the join would have failed |
+
 Each leave adds a fingerprint or two to a policy that every host fetches whole. That was not timed at a crowd.

@@ -49,6 +49,14 @@ One case is worse than before: after most voters were revoked at once, a restore
 
 A starting host with no authority follows the same table, with policies for ledgers. A rewound lighthouse and a lagging one can confirm a stale policy while the third is dark.
 
+## An emptied PostgreSQL
+
+Only a start filled one, so running authorities granted nothing until somebody restarted one. They now do what a start does, once two looks 5 s apart have found it empty. To the others that is a database which has gone back.
+
+The danger is an operator who has made an empty database in order to load a dump. `pg_restore` goes on after errors, so old rows could join the rebuilt ones, and a unit that restarts an authority every 2 s could already cause that.
+No wait is long enough to rule it out. But `head` has no key, so such a load leaves it two rows, and every transaction now refuses that. The test inserts that row, and no real dump was loaded.
+Under [overlapping faults](checks/fleet-under-faults.md#again-at-7fb4d868), a join worked 8.2 and 10.1 s after the last emptying, with no restart for it.
+
 ## The gate
 
 A host needs the *same* policy as a majority of each set in that policy. "None has a higher serial", the old test, is wrong now: a lost database may have signed serial 12, which one lighthouse stored, and its successor confirmed a revocation in serial 11.

@@ -67,6 +67,20 @@ Each host now looks before it waits, and one that gets the policy late looks for
 The fixed waits are 2 to 3 s of that. Why 4,000 take as long on 32 cores was not traced. The process had too few files for 10,000, whose 20,000 new connections might outlast the trial's 10 s, and so have a sound change undone.
 So after these runs, an answer to a standing request that was sent since the change was made to count as the contact too.
 
+## At 10,000 hosts
+
+That fear was right, and the remedy too weak. With 10,000 agents on the authority's four cores, a change of the MTU exited 1: **228 hosts undid it**, and only 5,639 had confirmed the policy after 10 s. TLS took a fifth of the authority's CPU over the whole run.
+
+Since the standing request counted as the contact, the two new connections had decided nothing where it works. A host now waits up to 5 s for that request, and dials only then, or if it has failed. Dialling stays for settings that break the old connection alone, as a new source address does.
+In four runs since, every host kept the change: in 14.9 and 18.4 s on SQLite and 16.5 s on PostgreSQL with four busy cores, and in 8.8 s with eight.
+
+What is left is about six requests from each host, as one on trial asks every second. An authority that held those for a stated time would need three. That was not built.
+
+## A port that is taken
+
+`fleet policy` called a `stats.listen` in force that no host could bind. Refusing all of the settings for it would keep the MTU from every host that has another exporter on port 9100.
+So the rest stay, the host reports what was turned down in a section that the fleet sets, and the command exits 1. A route that the kernel refuses is still only a problem in `status`.
+
 ## `--revert`
 
 A toggle and a stack are both unsafe, since a command that exits 1 for want of a lighthouse says to run it again. A toggle would then publish the mistake again, and a stack would go back too far. So the previous rules stay the previous ones after a revert.

@@ -21,7 +21,7 @@ authority would have left every host unsure whether its last summary had arrived
 It must follow a sync on the same connection, which is how the authority knows the host without its database.
 
 At first a summary was never repeated. With a path dead, a night's report had 796 hosts in its burst where 897 had worked. A request lost on that path is the likely cause, though it was not
-traced, and that night was not run again. A summary is now sent until it is answered, with an ID that the authority remembers until it restarts.
+traced. A summary is now sent until it is answered, with an ID that the authority remembers until it restarts. The next such night counted all 897.
 
 Times are sent as ages, so a host's clock need not be right.
 
@@ -54,12 +54,12 @@ The count is of port pairs, not of paths. A lane that moves takes the quickest o
 
 Wrong at first: the report took the daemon's own `short_of_cpu`. A daemon with 1% of a core uses under 5 ms in many seconds, which its gauge takes for idle. On a loaded machine it came 51st
 of 55, short for 12 s of 82. The observer now also times how late its own timer and its turn on the control goroutine come, which costs nothing. 50 ms counts as short of CPU, and the lag ranks the hosts.
-`status` on such a host still has the gauge's blind spot.
+The gauge itself now begins to measure when its timer is late, and goes on while its threads wait. Three such daemons under pings said `short_of_cpu` in all 28 answers to `status`, and three of the build before in 11 of 28.
 
 ## The page
 
 `go-analyze/charts` draws SVG in Go. So the page has no script, and its policy forbids any. A JavaScript library would have added zooming, and a copy of itself to the repository.
-Names never reach the library: legends and tables go through `html/template`. The page was looked at in Chromium for a real night of 60 hosts, and for a made-up one of 900.
+Names never reach the library: legends and tables go through `html/template`. The page was looked at in Chromium for real nights of 60 and 120 hosts, and for a made-up one of 900. A real night of 900 on four cores did not end in 7 minutes.
 
 ## Measured
 
@@ -70,6 +70,8 @@ Real nights, once each, by `lanelab night --report DIR`. Those of 900 hosts ran 
 | 900 hosts, `--slow 2 --overload 1` | 5.4 against 89, in the busier direction only | 10 against 100 | First, 753 ms late for 23 s |
 | 900, clean | None | None | |
 | 900, `--slow 2 --dead 1` | 6.1 against 85, and 4.7 against 44. Dead paths on all six trunks | 10 against 100 | |
+| 900, `--slow 2 --dead 1 --overload 1`, scenes alone | 8.9 against 98, and 3.1 against 38. Dead paths on all six trunks | 10 against 100 | First of 854, 286 ms late for 21 s. The next had 371 ms for 16 s |
+| 120, the same faults | 1.5 against 17, in one direction | 2 against 20 | Second, after a filer that was short of a core |
 | 60, `--slow 2 --overload 1` | 1.7 against 17, and 1.9 against 20 | 2 against 20 | First, 107 ms late. The next had 17 |
 | 60, clean at 5 Mbit/s | None | None | |
 | 15, so no trains: two slow of four | 1.4 against 6.3, and 1.0 against 5.1, as lanes' shares | 2 against 20 | |

@@ -45,7 +45,7 @@ Every promise held in these ten, which also had 98 certificates of the renewing 
 **An eleventh run, seed 7013 on PostgreSQL, stopped granting for good.** The database went back to a snapshot that had been taken while it was empty. An authority fills an empty database only as it starts, so both ran on, and logged `the fleet's database is empty: start 'laneway fleet serve'`.
 The script restarted one after emptying the database, but not after that. No join worked at the end of epoch 1, and the script went on to empty the other two ledgers. With the database and all three gone, confirmed changes were lost, and the checker reported 57 violations. The fleet waited for `--trust-database`, as the table says.
 The manual now says that it takes a start, and the script restarts an authority in both cases. A second model read that change. It leaves every check as it was, and gives a snapshot of an empty database the restore that the script always gave an empty one. With it, the same seed held every promise, through 179 faults and 1,699 commands.
-A running authority grants nothing meanwhile, and its message now asks for a restart.
+A running authority has [since been made to fill it](../fleet-quorum.md#an-emptied-postgresql).
 
 An authority that starts while PostgreSQL is out of reach exits. Its unit starts it again, and here the script did.
 
@@ -87,12 +87,29 @@ About 300 cases ran on SQLite, most of the refusals also after a restore. The is
 | An ended guest that repeated its `join` was told that it had joined. It stayed shut out | `TestAGuestEnds` |
 | A newline in a name that `nebula-cert` had signed added keys to the configuration of that host's replacement. A control character failed the join | `TestANameDoesNotBecomePartOfASuccessorsConfiguration` |
 
-Two messages mislead, and stay. `fleet policy` calls a `stats.listen` that no host can bind "in force", though `fleet status` then lists the problem.
+One message misleads, and stays.
 `join` tells a guest that is prolonged after its date to reload, which fails on the expired certificate. The daemon returns by itself within a minute, or by a restart, as the manual now says.
+
+## Again at 7fb4d868
+
+Another model ran these scripts, once each, after its own changes to trials, leases and the filling of a database.
+
+| Scripts | Result |
+|---|---|
+| The 41 of `ledger-*` and `policy-*`, with the same two edits | All pass, before and after those changes |
+| `ledger-chaos` on PostgreSQL, and with `--rotate` on each database | Nothing wrong |
+| `fleet-availability`, but for `island-long` | Each step works, in 2.5 s at most, or 11.6 to 12.5 s where all reboot with no authority. A cut-off site that reboots whole stays shut, as stated |
+| `fleet-upgrade-in-place` | All 23 checks hold. The connection waited 37 ms |
+| `fleet-overlap-chaos --upgrade`, seed 7105 | Every promise held, through 73 faults and 1,393 commands |
+| The same with `--postgres --refill`, seeds 7013 and 7104 | Every promise held, through 256 faults and 2,283 commands. Nine faults emptied the database |
+| `variants` of a rules file, a token and an ID token | Of 48, 41 meant the same, and 7 were refused with their cause |
+
+`TestTheManualsFarmUnderSystemdBesideAnOldRelease` now runs the manual's own blocks for settings, the report, the log, a replacement, a guest, an ID token and `leave`, with a host on e3a2b90a.
+It found that the example of an identity refused the example of a join, by its `name`, and that `token --replace` failed just after the authority's start. Both are fixed.
 
 ## Not covered
 
 - The rows of the table that lose data, since no lighthouse's disk was rewound in place. Faulty clocks, torn writes, and a lighthouse beside the database.
 - Crowds: no fleet had over 300 hosts on record. `rotate-ca` ran under one fault at a time.
-- ID tokens, guests and the agent on PostgreSQL. A real issuer, systemd, macOS and Windows.
+- ID tokens, guests and the agent on PostgreSQL. A real issuer, macOS and Windows.
 - A host that sends requests which no build of Laneway would.
