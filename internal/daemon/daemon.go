@@ -171,7 +171,7 @@ func (p *parts) notify(e plane.Event) (queued bool) {
 		a := p.agent.Load()
 		return a == nil || a.Hear(m.Peer, m.Body)
 	case wire.ServiceLease:
-		return p.leases.hear(m)
+		p.leases.hear(m)
 	case wire.ServiceNameQuery:
 		return offer(p.hostNames.queries, m)
 	case wire.ServiceNameReply:

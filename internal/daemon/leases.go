@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,17 +16,21 @@ import (
 	"laneway/internal/wire"
 )
 
-// maxLeaseMessages bounds those that wait, each way. A lighthouse may have one from each host of a large site.
+// maxLeaseMessages bounds those that wait to be sent. A lighthouse may have one for each host of a large site.
 const maxLeaseMessages = 4096
 
-// leases runs a lease.Node on a goroutine of its own, so that a lease ends on time however busy the control goroutine is.
+// leases runs a lease.Node apart from the control goroutine, so that a lease ends on time however busy that is.
+// A message is taken by the thread that has read it, as to wake another would cost more than all the rest.
 type leases struct {
-	// inbox is nil until there is a cap.
-	inbox atomic.Pointer[chan plane.ServiceMessage]
 	// wanted is the configuration to follow, and reloaded says that it has changed.
 	wanted            atomic.Pointer[inForce]
 	reloaded, hurried chan struct{}
-	status            atomic.Pointer[[]lease.Status]
+
+	mu sync.Mutex
+	// node is nil until there is a cap. Its timer is set for due.
+	node  *lease.Node
+	timer *time.Timer
+	due   mono.Time
 }
 
 func newLeases() *leases {
@@ -37,10 +42,23 @@ func (l *leases) follow(c *inForce) {
 	offer(l.reloaded, struct{}{})
 }
 
-// hear does not block.
-func (l *leases) hear(m plane.ServiceMessage) (queued bool) {
-	inbox := l.inbox.Load()
-	return inbox == nil || offer(*inbox, m)
+// act calls the node, if there is one, and then its Tick.
+func (l *leases) act(call func(now mono.Time)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.node == nil {
+		return
+	}
+	now := mono.Now()
+	call(now)
+	if due := l.node.Tick(now); due < l.due {
+		l.due = due
+		l.timer.Reset(due.Sub(now))
+	}
+}
+
+func (l *leases) hear(m plane.ServiceMessage) {
+	l.act(func(now mono.Time) { l.node.Handle(m.Peer, m.Groups, m.Body, now) })
 }
 
 // dealLeases runs until ctx ends.
@@ -53,10 +71,11 @@ func (p *parts) dealLeases(ctx context.Context) {
 			return
 		}
 	}
-	inbox, outbox := make(chan plane.ServiceMessage, maxLeaseMessages), make(chan plane.ServiceMessage, maxLeaseMessages)
-	l.inbox.Store(&inbox)
+	outbox := make(chan plane.ServiceMessage, maxLeaseMessages)
 	go p.sendLeases(ctx, outbox)
-	node := lease.New(lease.Options{
+	l.mu.Lock()
+	l.timer, l.due = time.NewTimer(time.Hour), mono.Never
+	l.node = lease.New(lease.Options{
 		Send: func(to netip.Addr, body []byte) {
 			offer(outbox, plane.ServiceMessage{Peer: to, Service: wire.ServiceLease, Body: body})
 		},
@@ -65,23 +84,19 @@ func (p *parts) dealLeases(ctx context.Context) {
 		},
 		Wall: time.Now, Run: rand.Uint32() | 1,
 	}, started)
-	offer(l.reloaded, struct{}{})
-	for timer := time.NewTimer(time.Hour); ; {
+	l.mu.Unlock()
+	for offer(l.reloaded, struct{}{}); ; {
 		select {
 		case <-l.reloaded:
 			c := l.wanted.Load()
-			node.Reload(c.cfg.SiteCaps, c.id.Addrs(), c.id.Newest().Groups(), mono.Now())
-		case m := <-inbox:
-			node.Handle(m.Peer, m.Groups, m.Body, mono.Now())
+			l.act(func(now mono.Time) { l.node.Reload(c.cfg.SiteCaps, c.id.Addrs(), c.id.Newest().Groups(), now) })
 		case <-l.hurried:
-			node.Hurry(mono.Now())
-		case <-timer.C:
+			l.act(l.node.Hurry)
+		case <-l.timer.C:
+			l.act(func(mono.Time) { l.due = mono.Never })
 		case <-ctx.Done():
 			return
 		}
-		now := mono.Now()
-		timer.Reset(node.Tick(now).Sub(now))
-		l.status.Store(new(node.Status(now)))
 	}
 }
 
@@ -103,11 +118,9 @@ func (p *parts) sendLeases(ctx context.Context, outbox <-chan plane.ServiceMessa
 }
 
 func (l *leases) describe() (caps []api.SiteCap) {
-	status := l.status.Load()
-	if status == nil {
-		return nil
-	}
-	for _, s := range *status {
+	var status []lease.Status
+	l.act(func(now mono.Time) { status = l.node.Status(now) })
+	for _, s := range status {
 		caps = append(caps, api.SiteCap{
 			From: s.From, To: s.To, Rate: s.Rate, Hosts: s.Hosts, Allowed: s.Allowed, Used: s.Used, Full: s.Full, Lighthouses: s.Dealers, Silent: s.Silent,
 		})

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -11,10 +12,14 @@ import (
 
 const (
 	// A host asks for headroom times what it has used, or burstRoom times if packets have waited, or growth times if it has also made fullUse of its part.
-	headroom, burstRoom, growth, fullUse = 1.5, 2, 4, 0.7
+	headroom, burstRoom, growth, fullUse = 1.5, 2, 4, 0.8
 	// It adds what would send its backlog in drainTime.
 	drainTime = 100 * time.Millisecond
-	// It is busy for busyFor after packets have waited, and hurries no request to within leastGap of the last.
+	// It asks again after quickPeriod if its backlog has come or gone, or its lease has fallen below deepCut of the last.
+	quickPeriod, deepCut = 50 * time.Millisecond, 0.5
+	// What is moved from one dealer to another is of no use to either for about a second. So a request moves only shift of the share.
+	shift = 0.01
+	// It is busy for busyFor after it was short of rate, and hurries no request to within leastGap of the last.
 	busyFor, leastGap = time.Second, 20 * time.Millisecond
 )
 
@@ -31,10 +36,14 @@ type holding struct {
 	asked, due, hurried mono.Time
 	// late is by how much the last were.
 	late time.Duration
-	// waited is when packets were last found to have, and class the highest of theirs.
+	// waited is when it was last short of rate, and class the highest of the packets that waited.
 	waited mono.Time
 	class  qos.Class
-	used   float64
+	// backlogged says that some still did at the last requests. That last changed at turned.
+	backlogged bool
+	turned     mono.Time
+	used       float64
+	peers      uint16
 }
 
 // account is a host's dealings with one dealer.
@@ -42,6 +51,8 @@ type account struct {
 	dealer netip.Addr
 	// loans has those that may not have ended.
 	loans []term
+	// lends is the rate of the last, or 0 if the last request made none.
+	lends float64
 	lease term
 	// The last grant that was taken came at heard, for a request that left at answered.
 	holds           stamp
@@ -50,6 +61,11 @@ type account struct {
 	lag time.Duration
 	// The host has all of this dealer's slice from whole, until an Absence after answered. whole is 0 before any answer.
 	whole mono.Time
+}
+
+// leased returns what the dealer allows. So much of a lease as the host has itself lent outlasts the term, so that a late answer costs it no more than others' shares.
+func (a *account) leased(now mono.Time) float64 {
+	return max(a.lease.at(now), min(a.lease.rate, highest(a.loans, now)))
 }
 
 // leeway returns by how much to lengthen a loan, so that the dealer can count on it until the next has come.
@@ -109,7 +125,7 @@ func (h *holding) lent(now mono.Time) (sum float64) {
 func (h *holding) allowed(now mono.Time) float64 {
 	rate := max(h.owned(now, now)-h.lent(now), kept*h.share())
 	for _, a := range h.accounts {
-		rate += a.lease.at(now)
+		rate += a.leased(now)
 	}
 	return min(rate, h.rate)
 }
@@ -136,27 +152,43 @@ func (h *holding) hurry(now mono.Time) {
 	}
 }
 
+// period returns the time until the next requests. It is short while the host's needs may be changing fast.
+func (h *holding) period(now mono.Time) time.Duration {
+	if !h.busy(now) && h.used < h.share() { // its own loans then stand for a late lease
+		return idlePeriod
+	}
+	return min(max(now.Sub(h.turned), quickPeriod), busyPeriod)
+}
+
 // wants measures the time since the last request, and returns what to ask of all the dealers together.
 // A burst that has waited is no proof of a transfer, and what a host is given and does not use is lost to the others.
-func (h *holding) wants(now mono.Time) (rate float64, waits bool) {
+func (h *holding) wants(now mono.Time) float64 {
 	usage := h.limit.Usage(!h.busy(now))
 	if h.asked != 0 {
 		h.used = 8 * float64(usage.Bytes) / max(now.Sub(h.asked), leastGap).Seconds()
 	}
-	if !usage.Waited {
-		return headroom * h.used, false
+	h.peers = uint16(min(usage.Peers, math.MaxUint16))
+	allowed, drain := h.allowed(now), 8*float64(usage.Backlog)/drainTime.Seconds()
+	full := h.used > fullUse*allowed || usage.Class == qos.Interactive
+	short := usage.Waited && (full || drain > allowed)
+	if backlogged := short && drain > 0; backlogged != h.backlogged {
+		h.backlogged, h.turned = backlogged, now
 	}
-	h.waited, h.class = now, usage.Class
-	rate = burstRoom * h.used
-	if h.used > fullUse*h.allowed(now) || h.class == qos.Interactive {
-		rate = growth * h.used
+	if short {
+		h.waited, h.class = now, usage.Class
 	}
-	return rate + 8*float64(usage.Backlog)/drainTime.Seconds(), true
+	switch {
+	case !usage.Waited:
+		return headroom * h.used
+	case full:
+		return growth*h.used + drain
+	}
+	return burstRoom*h.used + drain
 }
 
-// ask sends each dealer a request. Those that have answered the last are lent equal parts of the share.
+// ask sends each dealer a request. Those that have answered the last come to be lent equal parts of the share.
 func (h *holding) ask(send func(netip.Addr, request), now mono.Time) {
-	wants, waits := h.wants(now)
+	wants := h.wants(now)
 	if h.asked != 0 {
 		h.late = now.Sub(max(h.due, h.hurried))
 	}
@@ -164,29 +196,26 @@ func (h *holding) ask(send func(netip.Addr, request), now mono.Time) {
 	answers := func(a *account) bool {
 		return a.heard != 0 && (a.heard >= h.asked || now.Sub(a.heard) < idlePeriod+a.leeway())
 	}
-	var answering float64
+	var answering, lends float64
 	for _, a := range h.accounts {
 		if a.loans = slices.DeleteFunc(a.loans, func(t term) bool { return t.until <= now }); answers(a) {
 			answering++
 		}
 	}
 	spare, requests := h.owned(now, now.Add(longestLoan))-kept*h.share(), make([]request, len(h.accounts))
-	if !h.busy(now) { // a little traffic goes on the host's own share, and so needs no lease to come on time
-		own := min(wants*burstRoom, max(0, spare)/2)
-		spare, wants = spare-own, max(0, wants-own)
-	}
 	for i, a := range h.accounts {
-		r := request{Cap: h.id, Sent: now, Holds: a.holds, Wants: uint64(wants / max(1, answering)), Waits: waits, Class: h.class}
+		r := request{Cap: h.id, Sent: now, Holds: a.holds, Waits: h.waited == now, Class: h.class, Peers: h.peers}
 		if free := spare - h.lent(now) + highest(a.loans, now); answers(a) && free > 0 {
 			until := now.Add(loanTerm + a.leeway())
-			r.Lends, r.For = uint64(min(free, spare/answering)), until.Sub(a.heard)
+			r.Lends, r.For = uint64(min(free, max(spare/answering, a.lends-shift*h.share()))), until.Sub(a.heard)
 			a.loans = append(a.loans, term{float64(r.Lends), until})
 		}
-		requests[i] = r
+		requests[i], a.lends, lends = r, float64(r.Lends), lends+float64(r.Lends)
 	}
-	if h.asked, h.due = now, now.Add(idlePeriod); h.busy(now) {
-		h.due = now.Add(busyPeriod)
+	for i, a := range h.accounts { // the other hosts' loans are divided much as its own
+		requests[i].Wants = uint64(wants * (a.lends + kept*h.share()) / (lends + max(1, answering)*kept*h.share()))
 	}
+	h.asked, h.due = now, now.Add(h.period(now))
 	h.limit.SetRate(h.allowed(now), now) // before anybody can use the loans
 	for i, a := range h.accounts {
 		send(a.dealer, requests[i])
@@ -202,6 +231,9 @@ func (h *holding) take(from netip.Addr, g grant, now mono.Time) {
 	// The dealer now counts the host in, and what it has leased of the host's slice ends within a term.
 	if a.whole == 0 || now >= a.answered.Add(Absence) {
 		a.whole = now.Add(leaseTerm + margin)
+	}
+	if float64(g.Rate) < deepCut*a.lease.at(now)-kept*h.share() && h.busy(now) { // nobody else can have the rest until the dealer hears that
+		h.due = min(h.due, max(now, h.asked.Add(quickPeriod)))
 	}
 	a.lag = max(now.Sub(g.Sent)+h.late, time.Duration(lagFade*float64(a.lag)))
 	a.holds, a.heard, a.answered, a.lease = g.Made, now, g.Sent, term{float64(g.Rate), g.Sent.Add(leaseTerm)}

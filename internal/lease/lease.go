@@ -185,6 +185,9 @@ func (n *Node) Tick(now mono.Time) mono.Time {
 		n.review(now)
 	}
 	next := n.reviewed.Add(time.Second)
+	if len(n.inForce) > 0 { // the next request's wake-up will do
+		next = mono.Never
+	}
 	for _, h := range n.holdings {
 		if h.limit == nil {
 			continue

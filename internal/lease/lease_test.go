@@ -216,6 +216,11 @@ func TestOneHostOrThreeHundredFillACapInTwoSeconds(t *testing.T) {
 	s.dealers[0].stop()
 	s.run(2 * time.Second)
 	s.wantHungry(0.9, 1, "as a dealer is killed")
+	s.dealers[0].start()
+	for range 100 {
+		s.run(100 * time.Millisecond)
+		s.wantHungry(0.9, 1, "as it returns")
+	}
 	for _, h := range s.hosts {
 		h.hungry = true
 	}
@@ -313,4 +318,17 @@ func FuzzHandle(f *testing.F) {
 			t.Errorf("it may send %v", h.allowed)
 		}
 	})
+}
+
+func TestBusyHostsKeepTheirOwnSharesWhileTheirDealerStalls(t *testing.T) {
+	s := newSite(t, 1, 1, 20)
+	for _, h := range s.hosts {
+		h.hungry = true
+	}
+	s.run(longestLoan + 2*time.Second)
+	s.dealers[0].side = 1
+	for range 30 {
+		s.run(100 * time.Millisecond)
+		s.wantHungry(0.95, 1.0001, "with no answer")
+	}
 }

@@ -45,6 +45,8 @@ type request struct {
 	Wants uint64
 	Waits bool
 	Class qos.Class
+	// Peers is as in shape.Usage.
+	Peers uint16
 }
 
 // grant leases a rate, until leaseTerm after its request was Sent.

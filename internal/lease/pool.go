@@ -18,6 +18,8 @@ const (
 	reserve = 0.01
 	// Of what nobody wants, a part is spread ahead of need. The rest is for whoever asks first, who then need not wait for others' leases to end.
 	spread = 0.25
+	// A lease grows to a share for each peer at once, and from there by ramp. Otherwise the first few of a crowd would take all.
+	ramp = 8
 	// maxLeases bounds those that a host has not confirmed, and maxBorrowers the hosts.
 	maxLeases, maxBorrowers = 16, 1 << 16
 )
@@ -33,10 +35,10 @@ type pool struct {
 	// These are as of counted. All of size lasts as long as any lease that is made before the next count.
 	counted mono.Time
 	size    float64
-	// level is the most of what it wants that a host gets, for each unit of weight. What is left then goes to the hosts in mix, who
-	// wait, with extra for each unit of weight. If none does, all get a bonus for each unit of claim.
-	level, extra, bonus float64
-	mix                 qos.Mix
+	// level is the most of what it wants that a host gets, for each unit of weight. If all have that, they get a bonus for each unit of claim.
+	level, bonus float64
+	// mix counts the peers of those that wait.
+	mix qos.Mix
 	// leased is the sum of the borrowers' held.
 	leased float64
 }
@@ -48,9 +50,15 @@ type borrower struct {
 	wants float64
 	waits bool
 	class qos.Class
-	// leases has those that it may be using, and held is the most of them when they were last looked at.
+	// It weighs as much as peers hosts that have one each. With one host's part, a server could not even acknowledge a crowd.
+	peers int
+	// lent is what the last count took its loan for.
+	lent float64
+	// leases has those that it may be using, and lapsed stands for those that have ended with no word of a later one: see account.leased.
 	leases []term
-	held   float64
+	lapsed term
+	// held is the most that it has by them, as of when they were last looked at.
+	held float64
 }
 
 func newPool(run uint32, began mono.Time) *pool {
@@ -67,16 +75,18 @@ func (p *pool) answer(from netip.Addr, r request, send func(grant), now mono.Tim
 	if b == nil || r.Class >= qos.Count {
 		return
 	}
-	began := r.Waits && !b.waits
 	b.heard, b.wants, b.waits, b.class = now, float64(r.Wants), r.Waits, r.Class
-	if r.Holds.Run == p.run && r.Holds.At <= now {
+	b.peers = max(1, int(r.Peers))
+	if r.Holds.Run == p.run && r.Holds.At > p.began && r.Holds.At <= now {
+		if b.lapsed.until < endOfLease(r.Holds.At) {
+			b.lapsed = term{}
+		}
 		b.leases = slices.DeleteFunc(b.leases, func(t term) bool { return t.until < endOfLease(r.Holds.At) })
-		if loan := (term{min(float64(r.Lends), p.share()), min(r.Holds.At.Add(r.For), now.Add(loanTerm)).Add(-margin)}); loan.rate > 0 && loan.until > b.loan.until {
+		if loan := (term{min(float64(r.Lends), p.share()), min(r.Holds.At.Add(r.For), now.Add(longestLoan)).Add(-margin)}); loan.rate > 0 && loan.until > b.loan.until {
 			b.loan = loan
 		}
 	}
-	// The first host to wait is given all that is spare at once.
-	if now.Sub(p.counted) >= countGap || began && p.bonus > 0 {
+	if now.Sub(p.counted) >= countGap {
 		p.count(now)
 	}
 	if p.settle(b, now); len(b.leases) == maxLeases {
@@ -92,8 +102,10 @@ func endOfLease(made mono.Time) mono.Time { return made.Add(leaseTerm + margin) 
 
 // settle brings what b holds up to date.
 func (p *pool) settle(b *borrower, now mono.Time) {
-	b.leases = slices.DeleteFunc(b.leases, func(t term) bool { return t.until <= now })
-	held := highest(b.leases, now)
+	for len(b.leases) > 0 && b.leases[0].until <= now {
+		b.lapsed, b.leases = term{max(b.lapsed.rate, b.leases[0].rate), b.leases[0].until}, b.leases[1:]
+	}
+	held := max(highest(b.leases, now), min(b.lapsed.rate, b.lent))
 	p.leased, b.held = p.leased+held-b.held, held
 }
 
@@ -114,14 +126,14 @@ func (p *pool) count(now mono.Time) {
 			delete(p.borrowers, addr)
 			continue
 		}
-		b.held = 0
+		b.held, b.lent = 0, min(b.loan.at(endOfLease(now.Add(countGap))), p.share())
 		p.settle(b, now)
-		p.size += min(b.loan.at(endOfLease(now.Add(countGap))), p.share())
+		p.size += b.lent
 		if now.Sub(b.heard) < leaseTerm {
 			asking = append(asking, b)
 		}
 		if now.Sub(b.heard) < leaseTerm && b.waits {
-			p.mix.Add(b.class, 1)
+			p.mix.Add(b.class, b.peers)
 		}
 	}
 	p.size += p.reclaimed(now) * float64(max(0, p.hosts-len(p.borrowers)))
@@ -133,36 +145,32 @@ func (p *pool) count(now mono.Time) {
 
 // fill gives each host what it wants or else its weight's worth, whichever is less.
 func (p *pool) fill(asking []*borrower) {
-	need := func(b *borrower) float64 { return b.wants / p.mix.Weight(b.class) }
+	need := func(b *borrower) float64 { return b.wants / p.weight(b) }
 	slices.SortFunc(asking, func(a, b *borrower) int { return cmp.Compare(need(a), need(b)) })
 	var weight, claims float64
 	for _, b := range asking {
-		weight += p.mix.Weight(b.class)
+		weight += p.weight(b)
 	}
 	left := (1 - reserve) * p.size
-	p.level, p.bonus, p.extra = math.Inf(1), 0, 0
+	p.level, p.bonus = math.Inf(1), 0
 	for _, b := range asking {
 		if need(b) >= left/weight {
 			p.level = left / weight
 			return
 		}
-		left, weight, claims = left-b.wants, weight-p.mix.Weight(b.class), claims+p.claim(b)
+		left, weight, claims = left-b.wants, weight-p.weight(b), claims+p.claim(b)
 	}
-	if top := p.mix.Top(); top == qos.Unmatched {
-		p.bonus = spread * left / max(claims, 1)
-	} else {
-		p.extra = left / p.mix.Parts(top) / p.mix.Weight(top)
-	}
+	p.bonus = spread * left / max(claims, 1)
 }
 
-// claim is a host's part in what nobody wants, while none waits.
-func (p *pool) claim(b *borrower) float64 { return b.wants + p.share()/float64(p.dealers) }
+func (p *pool) weight(b *borrower) float64 { return p.mix.Weight(b.class) * float64(b.peers) }
+
+// claim is a host's part in what nobody wants.
+func (p *pool) claim(b *borrower) float64 {
+	return min(b.wants, ramp*b.held) + p.share()/float64(p.dealers)
+}
 
 func (p *pool) due(b *borrower) float64 {
-	weight := p.mix.Weight(b.class)
-	rate := min(b.wants, p.level*weight) + p.bonus*p.claim(b)
-	if b.waits {
-		rate += p.extra * weight
-	}
-	return rate
+	most := max(ramp*b.held, float64(b.peers)*p.size/float64(p.hosts))
+	return min(b.wants, p.level*p.weight(b), most) + p.bonus*p.claim(b)
 }

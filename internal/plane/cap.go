@@ -176,7 +176,7 @@ func chargeSite(all caps, t *Tunnel, path *Path, bytes, datagrams int, now mono.
 	if c == nil || path.Relay != nil && c == all.SiteFor(relayOf(path).hop.filter.Groups()) {
 		return
 	}
-	c.Charge(bytes+datagrams*outerHeaders(path), now)
+	c.ChargeSite(t.addrs[0], bytes+datagrams*outerHeaders(path), now)
 	if other := rangeCapOn(all, path); other != nil {
 		c.Under(other.Bits())
 	}

@@ -16,7 +16,8 @@ func (o *Outbound) releaseCapped(now mono.Time) mono.Time {
 // capSink is an Outbound as the sink of a cap.
 type capSink Outbound
 
-func (s *capSink) Order(batch capped, now mono.Time) { (*Outbound)(s).stampCapped(batch, now) }
+func (s *capSink) Order(batch capped, now mono.Time) { (*Outbound)(s).gatherCapped(batch, now) }
+func (s *capSink) Stamp()                            { (*Outbound)(s).Stamp() }
 func (s *capSink) Send(now mono.Time)                { (*Outbound)(s).flush(now) }
 
 // emptyCaps sends what the caps would within shape.Grace, and returns the rest to the gates, which are handed over.
@@ -26,7 +27,8 @@ func (p *Plane) emptyCaps(now mono.Time) {
 	}
 	p.timers.caps.Abandon(func(batch capped) {
 		if batch.continuesDatagram() {
-			p.timers.out.stampCapped(batch, now)
+			p.timers.out.gatherCapped(batch, now)
+			p.timers.out.Stamp()
 			p.timers.out.flush(now)
 		} else if batch.relay != nil || !p.returnToGate(batch, now) {
 			p.dropCapped(len(batch.packets))
@@ -50,18 +52,21 @@ func (s *capSink) Signal(batch capped) (rest capped, dropped int) {
 	return batch, dropped
 }
 
-// stampCapped is Take for a batch whose wait is over. A relay's frames have no stamp, and leave at once.
-func (o *Outbound) stampCapped(batch capped, now mono.Time) {
+func (s *capSink) Drop(batch capped) {
+	s.plane.dropCapped(len(batch.packets) + batch.joined)
+	batch.backlog.Done()
+}
+
+// gatherCapped is Gather for a batch whose wait is over. A relay's frames have no stamp, and leave at once.
+func (o *Outbound) gatherCapped(batch capped, now mono.Time) {
 	defer batch.backlog.Done()
 	if batch.relay != nil {
 		o.sendCappedFrame(batch, now)
 		return
 	}
-	if now >= batch.stale {
-		o.plane.dropCapped(len(batch.packets) + batch.joined)
-		return
+	if len(o.locked) == 0 { // the batches of a turn have one queue
+		o.lock(batch.queue)
 	}
-	o.lock(batch.queue)
 	if !o.plane.peers.shut(batch.peer, now) || batch.continuesDatagram() || !o.plane.returnToGate(batch, now) {
 		o.releasing = batch.backlog
 		o.pages.lend(batch.queue, batch.buffer)
@@ -70,14 +75,13 @@ func (o *Outbound) stampCapped(batch capped, now mono.Time) {
 		}
 		o.releasing = nil
 	}
-	o.Stamp()
 }
 
 func (o *Outbound) sendCappedFrame(batch capped, now mono.Time) {
 	if len(batch.packets) == 0 {
 		return
 	}
-	if via := batch.relay.via.Load(); now < batch.stale && batch.backlog.Leave(capOn(*o.plane.caps.Load(), via.hop, via.hop.route()), len(batch.packets[0]), now) {
+	if via := batch.relay.via.Load(); batch.backlog.Leave(capOn(*o.plane.caps.Load(), via.hop, via.hop.route()), len(batch.packets[0]), now) {
 		o.frame(via, batch.channel, batch.packets, now)
 	} else {
 		o.plane.dropCapped(len(batch.packets))

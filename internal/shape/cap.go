@@ -44,7 +44,7 @@ func (all Caps[B]) Update(wanted []config.RateCap) (next Caps[B]) {
 		if i := slices.IndexFunc(all, func(c *Cap[B]) bool { return c.ranges.Rate == w.Rate && slices.Equal(c.ranges.Ranges, w.Ranges) }); i >= 0 {
 			next = append(next, all[i])
 		} else {
-			next = append(next, &Cap[B]{ranges: w, Queue: New[B](w.Rate)})
+			next = append(next, &Cap[B]{ranges: w, Queue: newQueue[B](w.Rate, smooth)})
 		}
 	}
 	for _, c := range all {
@@ -146,11 +146,14 @@ func (w *Waiting[B]) Push(b *Backlog[B], peer netip.Addr, class qos.Class, batch
 
 // Sink is one thread's way to send what a cap releases.
 type Sink[B any] interface {
-	// Signal is as in Queue.Pop.
+	// Signal marks or drops one packet, to slow its flow.
 	Signal(B) (rest B, dropped int)
-	// Order gives a batch its place among its flow's packets. One thread at a time does so for a cap.
+	// Drop takes the place of Order for a batch that is stale.
+	Drop(B)
+	// Order takes each batch of a turn, and Stamp then gives them their place among their flow's packets. One thread at a time does so for a cap.
 	Order(B, mono.Time)
-	// Send follows each Order, and does the costly rest beside any other threads.
+	Stamp()
+	// Send follows each Stamp, and does the costly rest beside any other threads.
 	Send(mono.Time)
 }
 
@@ -160,7 +163,18 @@ func (c *Cap[B]) releaseOne(sink Sink[B], now mono.Time) bool {
 		c.releasing.Unlock()
 		return false
 	}
-	sink.Order(c.Pop(now, sink.Signal), now)
+	turn := c.pop(now, sink.Signal)
+	if turn.stale {
+		sink.Drop(turn.first)
+	} else {
+		sink.Order(turn.first, now)
+	}
+	for range turn.more {
+		if batch, ok := c.withdraw(turn.flow); ok {
+			sink.Order(batch, now)
+		}
+	}
+	sink.Stamp()
 	c.releasing.Unlock()
 	sink.Send(now)
 	return true
@@ -187,7 +201,7 @@ func (w *Waiting[B]) Release(sink Sink[B], now mono.Time) mono.Time {
 func (w *Waiting[B]) Abandon(take func(B), now mono.Time) {
 	w.list.Expire(func(c *Cap[B]) mono.Time {
 		for c.Due() != mono.Never {
-			take(c.Pop(now, func(b B) (B, int) { return b, 0 }))
+			take(c.pop(now, func(b B) (B, int) { return b, 0 }).first)
 		}
 		return mono.Never
 	})

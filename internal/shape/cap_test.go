@@ -2,6 +2,7 @@ package shape_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,6 +20,8 @@ type sink struct {
 
 func (s sink) Signal(bytes int) (rest, dropped int) { return s.signal(bytes) }
 func (s sink) Order(bytes int, _ mono.Time)         { s.order(bytes) }
+func (sink) Stamp()                                 {}
+func (sink) Drop(int)                               {}
 func (sink) Send(mono.Time)                         {}
 
 // A fast flow can keep the thread that releases it behind, so that its backlog never empties by itself.
@@ -90,5 +93,36 @@ func TestAThreadWithAnOldTimeStillFindsTheCapsRoom(t *testing.T) {
 	var preempted shape.Thread[int]
 	if !preempted.Passes(nil, c, 1000, now.Add(-10*time.Millisecond)) {
 		t.Error("its packet must wait at an idle cap")
+	}
+}
+
+func TestASitesCapSendsTrainsAndLetsAShortMessagePassThem(t *testing.T) {
+	const size, short, peers = 1000, 100, 10
+	var waiting shape.Waiting[int]
+	_, sites := shape.Caps[int]{}.UpdateSites([]shape.Site{{From: "a", To: "b"}}, func() {})
+	c, now := sites[0], mono.Start.Add(time.Minute)
+	c.SetRate(8e6, now)
+	push := func(peer byte, sizes ...int) {
+		var backlog *shape.Backlog[int]
+		shape.Join(&backlog, c, now)
+		for _, size := range sizes {
+			waiting.Push(backlog, netip.AddrFrom4([4]byte{10, 0, 0, peer}), qos.Normal, size, size, mono.Never, now)
+		}
+	}
+	for peer := range byte(peers) {
+		push(peer, slices.Repeat([]int{size}, 100)...)
+	}
+	var sent []int
+	release := func() {
+		sent, now = nil, max(now, c.Due())
+		waiting.Release(sink{order: func(bytes int) { c.Pace(bytes, now); sent = append(sent, bytes) }}, now)
+	}
+	if release(); len(sent) < 16 {
+		t.Errorf("%d packets left together", len(sent))
+	}
+	before := now
+	push(0, short)
+	if release(); !slices.Equal(sent, []int{short}) || now.Sub(before) > time.Millisecond {
+		t.Errorf("after %v, %v left", now.Sub(before), sent)
 	}
 }

@@ -7,11 +7,8 @@ import (
 	"laneway/internal/mono"
 )
 
-// A flow whose packets have all waited longer than target, for an interval, is told to slow down (RFC 8289).
-const (
-	target   = 5 * time.Millisecond
-	interval = 100 * time.Millisecond
-)
+// A flow whose packets have all waited too long, for an interval, is told to slow down (RFC 8289).
+const interval = 100 * time.Millisecond
 
 // codel decides when to signal congestion to one flow.
 type codel struct {

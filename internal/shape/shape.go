@@ -14,10 +14,6 @@ import (
 )
 
 const (
-	// quantum is the time at the full rate that one batch should take, and so what a light flow may wait.
-	quantum = 500 * time.Microsecond
-	// slack is how much unused time may be made up for, even if nothing was waiting in it.
-	slack = 4 * time.Millisecond
 	// maxDebt bounds the wait after traffic that was charged but never queued.
 	maxDebt = time.Second
 	// Such traffic cannot take the whole rate: what is queued keeps one part in leastShare.
@@ -26,6 +22,10 @@ const (
 	// A queue has room for roomTime at its rate, within these bounds in bytes.
 	roomTime         = 100 * time.Millisecond
 	minRoom, maxRoom = 1 << 20, 32 << 20
+	// round is how long it should take to give every flow a turn. TCP would take much more for a loss.
+	round = 250 * time.Millisecond
+	// mostAhead is by how many bytes short messages may put a peer ahead of the others. Its last train may have taken half.
+	mostAhead = 128 << 10
 	// batchOverhead is about the memory that a batch takes beside its bytes.
 	batchOverhead = 128
 )
@@ -34,6 +34,9 @@ const (
 type Queue[B any] struct {
 	// bits is the rate in bits a second, for readers with no lock.
 	bits atomic.Int64
+	// flows counts those that wait.
+	flows atomic.Int32
+	manner
 
 	mu     sync.Mutex
 	rate   float64 // bytes a second
@@ -64,6 +67,8 @@ type peer[B any] struct {
 	turns turns[*Flow[B]]
 	held  int
 	ended int64
+	// early says that its next turn has been brought forward.
+	early bool
 }
 
 // Flow is batches that must stay in order. Its zero value is ready, for use with one Queue.
@@ -73,6 +78,8 @@ type Flow[B any] struct {
 	held    int
 	ended   int64
 	codel   codel
+	// What arrived before spoilt is stale.
+	spoilt mono.Time
 	// class is what it is counted as, and next that of its last batch.
 	class, next qos.Class
 }
@@ -83,9 +90,9 @@ type batch[B any] struct {
 	arrived, stale mono.Time
 }
 
-// New returns a Queue for a rate in bits a second.
-func New[B any](bits float64) *Queue[B] {
-	q := &Queue[B]{peers: map[netip.Addr]*peer[B]{}}
+// newQueue returns one for a rate in bits a second.
+func newQueue[B any](bits float64, m manner) *Queue[B] {
+	q := &Queue[B]{manner: m, peers: map[netip.Addr]*peer[B]{}}
 	q.setRate(bits)
 	return q
 }
@@ -99,11 +106,13 @@ func (q *Queue[B]) setRate(bits float64) {
 func (q *Queue[B]) Bits() float64 { return float64(q.bits.Load()) }
 
 // Quantum returns the bytes that a batch should not exceed, unless it is one packet.
-func (q *Queue[B]) Quantum() int { return int(q.Bits() / 8 * quantum.Seconds()) }
+func (q *Queue[B]) Quantum() int {
+	return int(q.Bits() / 8 * min(q.quantum, round/time.Duration(max(1, q.flows.Load()))).Seconds())
+}
 
-// Push adds a batch of size bytes for a peer, and returns when Pop is due. It returns
+// Push adds a batch of size bytes for a peer, and returns when a batch is due. It returns
 // mono.Never, and keeps nothing, if the queue is out of room and the peer and f have their shares of it.
-// A batch that is popped once it is stale is for the caller to drop.
+// One that has not left by stale is dropped.
 func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], class qos.Class, value B, size int, stale, now mono.Time) mono.Time {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -113,10 +122,10 @@ func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], class qos.Class, value B, siz
 			q.peers[to] = f.peer
 		}
 	}
-	p, share := f.peer, q.room/max(1, len(q.turns.waiting))
-	if q.held >= 3*q.room || q.held >= q.room && p.held >= share && (f.held+size)*len(p.turns.waiting) >= share {
+	if !q.hasRoom(f, size) {
 		return mono.Never
 	}
+	p := f.peer
 	if f.next = class; len(f.batches) == 0 {
 		f.class = class
 		q.count(f, 1)
@@ -125,20 +134,42 @@ func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], class qos.Class, value B, siz
 		}
 		// The flow's last turn may have been on another clock.
 		p.turns.add(f, min(f.ended-advance, p.turns.clock+int64(size)))
+		q.letPass(f, size)
 	}
 	if q.held == 0 {
 		q.busy = now
 	}
 	f.batches = append(f.batches, batch[B]{value, size, now, stale})
 	q.hold(f, size+batchOverhead)
-	if q.due().Sub(now) > target {
-		q.demand.noteWait(class, now)
+	if wait := q.takes(q.held); wait > shortOfRate || class == qos.Interactive && wait > smooth.target {
+		q.demand.alert(class, now)
 	}
 	return max(q.due(), now)
 }
 
+// letPass spares a short message the wait for its peer's next train, which follows one to each other peer. The peer pays for it afterwards.
+func (q *Queue[B]) letPass(f *Flow[B], size int) {
+	p := f.peer
+	if q.train == 0 || size > advance || len(p.turns.waiting) == 1 || p.turns.first() != f {
+		return
+	}
+	if float64(p.ended-q.turns.clock)*q.mix.Weight(p.mix.Top()) < mostAhead {
+		q.turns.bringForward(p)
+		p.early = true
+	}
+}
+
+func (q *Queue[B]) hasRoom(f *Flow[B], size int) bool {
+	if f.held < q.flowRoom && q.held < maxRoom {
+		return true
+	}
+	p, share := f.peer, q.room/max(1, len(q.turns.waiting))
+	return q.held < 3*q.room && (q.held < q.room || p.held < share || (f.held+size)*len(p.turns.waiting) < share)
+}
+
 // count adds f to those that wait, or with -1 takes it away.
 func (q *Queue[B]) count(f *Flow[B], n int) {
+	q.flows.Add(int32(n))
 	mix := &f.peer.mix
 	if top := mix.Top(); top != qos.Unmatched {
 		q.mix.Add(top, -1)
@@ -152,7 +183,7 @@ func (q *Queue[B]) hold(f *Flow[B], bytes int) {
 	f.held, f.peer.held, q.held = f.held+bytes, f.peer.held+bytes, q.held+bytes
 }
 
-// Due returns when Pop may next be called, or mono.Never if nothing waits.
+// Due returns when the next batch may leave, or mono.Never if nothing waits.
 func (q *Queue[B]) Due() mono.Time {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -162,29 +193,76 @@ func (q *Queue[B]) Due() mono.Time {
 	return q.due()
 }
 
-func (q *Queue[B]) due() mono.Time { return max(min(q.free, q.owed), q.paced) }
+// due needs a batch that waits.
+func (q *Queue[B]) due() mono.Time {
+	at := max(min(q.free, q.owed), q.paced)
+	if q.train == 0 {
+		return at
+	}
+	// So there is no debt for a light flow to wait out.
+	_, bytes := q.nextTrain(q.turns.first().turns.first())
+	return at.Add(min(q.takes(bytes), q.quantum))
+}
 
-// Pop removes the batch whose turn it is. If its flow must slow down, the batch is first given
+// nextTrain returns how many of f's batches its next turn has, and their bytes.
+func (q *Queue[B]) nextTrain(f *Flow[B]) (n, bytes int) {
+	most := min(q.train, q.Quantum())
+	for n, bytes = 1, f.batches[0].size; n < len(f.batches) && bytes+f.batches[n].size <= most; n++ {
+		bytes += f.batches[n].size
+	}
+	return n, bytes
+}
+
+func (q *Queue[B]) takes(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / q.rate * float64(time.Second))
+}
+
+// popped is a flow's turn. So many more of its batches share that with the first, and are for withdraw to take.
+type popped[B any] struct {
+	first B
+	flow  *Flow[B]
+	more  int
+	// stale says that first is to be dropped.
+	stale bool
+}
+
+// pop removes the batch whose turn it is. If its flow must slow down, the batch is first given
 // to signal, which marks or drops a packet. What is dropped does not count against the flow's share.
-func (q *Queue[B]) Pop(now mono.Time, signal func(B) (rest B, dropped int)) B {
+func (q *Queue[B]) pop(now mono.Time, signal func(B) (rest B, dropped int)) popped[B] {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	p := q.turns.next()
 	f := p.turns.next()
+	n, sent := q.nextTrain(f)
 	b := q.takeFirst(f)
-	long, dropped := now.Sub(b.arrived) > target, 0
-	if long {
+	waited := now.Sub(b.arrived)
+	if waited > q.target {
 		q.full = now.Add(time.Second)
-		q.demand.noteWait(f.class, now)
+		q.demand.noteWait(f.class)
 	}
-	if f.codel.signal(long && len(f.batches) > 1 && q.demand.signals(now.Sub(b.arrived), now), now) {
-		b.value, dropped = signal(b.value)
+	if q.hopeless > 0 && waited > q.patience && q.takes(f.held) > q.hopeless {
+		f.spoilt = now
 	}
-	if now >= b.stale { // or a long backlog would go stale faster than its turns come
-		dropped = b.size
+	long := waited > q.target && len(f.batches) > 1 && (f.held >= q.depth || waited > q.patience)
+	stale := now >= b.stale || b.arrived < f.spoilt
+	if signals := f.codel.signal(long && now >= q.demand.calmUntil, now); stale { // it takes no turn, or a long backlog would go stale faster than its turns come
+		n, sent = 1, 0
+	} else if signals {
+		rest, dropped := signal(b.value)
+		b.value, sent = rest, sent-dropped
 	}
-	sent := float64(b.size - dropped)
-	p.ended, f.ended = q.turns.end(p.ended, int(sent/q.mix.Weight(p.mix.Top()))), p.turns.end(f.ended, int(sent/p.mix.Weight(f.class)))
+	q.endTurn(f, float64(sent))
+	return popped[B]{b.value, f, n - 1, stale}
+}
+
+func (q *Queue[B]) endTurn(f *Flow[B], sent float64) {
+	p := f.peer
+	if cost := int(sent / q.mix.Weight(p.mix.Top())); p.early {
+		p.ended, p.early = max(p.ended, q.turns.clock)+int64(cost), false
+	} else {
+		p.ended = q.turns.end(p.ended, cost)
+	}
+	f.ended = p.turns.end(f.ended, int(sent/p.mix.Weight(f.class)))
 	if q.count(f, -1); len(f.batches) > 0 {
 		f.class = f.next
 		q.count(f, 1)
@@ -195,7 +273,6 @@ func (q *Queue[B]) Pop(now mono.Time, signal func(B) (rest B, dropped int)) B {
 	if len(p.turns.waiting) > 0 {
 		q.turns.add(p, p.ended)
 	}
-	return b.value
 }
 
 func (q *Queue[B]) takeFirst(f *Flow[B]) batch[B] {
@@ -235,7 +312,6 @@ func (q *Queue[B]) Charge(bytes int, now mono.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.advance(&q.free, bytes, now)
-	q.demand.Bytes += bytes
 }
 
 // Pace counts bytes that have left or passed the queue. It keeps the queue to its rate while they are held up on their way to Charge.
@@ -248,8 +324,7 @@ func (q *Queue[B]) Pace(bytes int, now mono.Time) {
 
 func (q *Queue[B]) advance(clock *mono.Time, bytes int, now mono.Time) {
 	q.latest = max(q.latest, now)
-	took := time.Duration(float64(bytes) / q.rate * float64(time.Second))
-	*clock = min(max(*clock, q.usableSince(now)).Add(took), now.Add(maxDebt))
+	*clock = min(max(*clock, q.usableSince(now)).Add(q.takes(bytes)), now.Add(maxDebt))
 }
 
 // spare returns how many bytes the unused time covers, beside all that waits.
@@ -264,9 +339,9 @@ func (q *Queue[B]) spare(now mono.Time) int {
 // because this host was late to send them. Without it a queue would stand, and be taken for congestion.
 func (q *Queue[B]) usableSince(now mono.Time) mono.Time {
 	if q.held == 0 {
-		return now.Add(-slack)
+		return now.Add(-q.slack)
 	}
-	return now.Add(-min(max(now.Sub(q.busy), slack), Grace))
+	return now.Add(-min(max(now.Sub(q.busy), q.slack), q.lateness))
 }
 
 // Debt returns how far ahead of its rate the Queue has been charged.

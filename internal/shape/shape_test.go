@@ -20,8 +20,8 @@ func TestAFloodLeavesRoomAndTurnsForOthers(t *testing.T) {
 		"of one flow, for another flow":  {func() *Flow[string] { return &one }, flooded},
 		"of new flows, for another peer": {func() *Flow[string] { return new(Flow[string]) }, other},
 	} {
-		q, now := New[string](8e6), mono.Start
-		pop := func() string { return q.Pop(now, func(b string) (string, int) { return b, 0 }) }
+		q, now := newQueue[string](8e6, smooth), mono.Start
+		pop := func() string { return q.pop(now, func(b string) (string, int) { return b, 0 }).first }
 		for q.Push(flooded, c.flow(), qos.Normal, "flood", size, mono.Never, now) != mono.Never {
 			if q.held > 3*minRoom {
 				t.Fatalf("a flood %s is not bounded", name)

@@ -1,6 +1,8 @@
 package shape
 
 import (
+	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -14,11 +16,11 @@ type Site struct{ From, To string }
 // leastRate is a Site's until SetRate, in bits a second.
 const leastRate = 8e3
 
-// siteTarget is the wait that a Site's flows may keep. One connection often has a whole long trunk's cap, and with less its cuts would leave that unused.
-const siteTarget = 25 * time.Millisecond
+// siteLife is the longest that a packet is worth keeping at a Site's cap.
+const siteLife = 3 * time.Second
 
-// siteLife is the longest that a packet is worth keeping at a Site's cap. A host's part may fall to a hundredth, with its queue full.
-const siteLife = 2 * time.Second
+// shortOfRate is a backlog that is no mere burst, and cannot wait for the host's next request.
+const shortOfRate = 100 * time.Millisecond
 
 // askTime is about how long a host takes to be given its part. A queue that stands meanwhile is no reason to slow TCP.
 const askTime = time.Second
@@ -27,6 +29,8 @@ const askTime = time.Second
 type Usage struct {
 	// Bytes have been charged, and a Backlog of them now waits.
 	Bytes, Backlog int
+	// Peers is how many would have been sent those Bytes, if each had had as much as the busy ones.
+	Peers int
 	// Waited says that the rate has held packets up, and Class is the highest of theirs.
 	Waited bool
 	Class  qos.Class
@@ -35,7 +39,9 @@ type Usage struct {
 // demand is a Queue's record of its Usage.
 type demand struct {
 	Usage
-	// notify is called, under the Queue's lock, for the first packet that must wait after armed was set. It is nil unless the rate is leased.
+	// sent has the Bytes by peer.
+	sent map[netip.Addr]int
+	// notify is called, under the Queue's lock, for the first packet that must wait long after armed was set. It is nil unless the rate is leased.
 	notify func()
 	armed  bool
 	// calmUntil is when the askTime since then ends.
@@ -44,34 +50,45 @@ type demand struct {
 	ceiling float64
 }
 
-// signals reports whether a packet has waited long enough to count against its flow.
-func (d *demand) signals(waited time.Duration, now mono.Time) bool {
-	return d.notify == nil || waited > siteTarget && now >= d.calmUntil
-}
+// noteWait is told of a packet that has had to wait.
+func (d *demand) noteWait(class qos.Class) { d.Waited, d.Class = true, max(d.Class, class.Served()) }
 
-// noteWait is told of a packet that has had to wait, or is about to.
-func (d *demand) noteWait(class qos.Class, now mono.Time) {
-	d.Waited, d.Class = true, max(d.Class, class.Served())
-	if d.armed {
+// alert is told of one that is about to, for long.
+func (d *demand) alert(class qos.Class, now mono.Time) {
+	if d.noteWait(class); d.armed {
 		d.armed, d.calmUntil = false, now.Add(askTime)
 		d.notify()
 	}
 }
 
-// Usage describes the time since the last call. If arm is set, the next packet that must wait is notified at once.
+// ChargeSite is Charge for a Site's cap.
+func (q *Queue[B]) ChargeSite(peer netip.Addr, bytes int, now mono.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.advance(&q.free, bytes, now)
+	q.demand.sent[peer] += bytes
+}
+
+// Usage describes the time since the last call. If arm is set, the next packet that must wait long is notified at once.
 func (q *Queue[B]) Usage(arm bool) Usage {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	u := q.demand.Usage
-	u.Backlog = q.held
-	if q.held > 0 && q.due() > q.latest {
-		u.Waited, u.Class = true, max(u.Class, q.mix.Top())
+	var squares float64
+	for _, bytes := range q.demand.sent {
+		u.Bytes, squares = u.Bytes+bytes, squares+float64(bytes)*float64(bytes)
 	}
-	q.demand.Usage, q.demand.armed = Usage{}, arm && !u.Waited
+	clear(q.demand.sent)
+	u.Backlog, u.Peers = q.held, int(math.Round(float64(u.Bytes)*float64(u.Bytes)/max(squares, 1)))
+	if q.held > 0 && q.takes(q.held) > q.target {
+		u.Waited, u.Class = true, max(u.Class, q.mix.Top())
+		u.Peers = max(u.Peers, int(q.mix.Parts(q.mix.Top()))) // at a low rate, few have had a turn
+	}
+	q.demand.Usage, q.demand.armed = Usage{}, arm
 	return u
 }
 
-// SetRate changes the rate, in bits a second. A debt stays as many bytes.
+// SetRate changes the rate, in bits a second. A debt stays as many bytes, and unused time is worth no more than it was.
 func (q *Queue[B]) SetRate(bits float64, now mono.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -79,12 +96,9 @@ func (q *Queue[B]) SetRate(bits float64, now mono.Time) {
 		bits = min(bits, q.demand.ceiling)
 	}
 	for _, clock := range []*mono.Time{&q.free, &q.paced, &q.owed} {
-		if debt := clock.Sub(now); debt > 0 {
+		if debt := max(*clock, q.usableSince(now)).Sub(now); debt > 0 || bits/8 > q.rate {
 			*clock = now.Add(time.Duration(min(float64(debt)*q.rate/(bits/8), float64(maxDebt))))
 		}
-	}
-	if q.held > 0 { // what it waited for at a lower rate was not the host's lateness
-		q.busy = max(q.busy, now.Add(-slack))
 	}
 	q.setRate(bits)
 }
@@ -111,8 +125,8 @@ func (all Caps[B]) UpdateSites(wanted []Site, notify func()) (next, sites Caps[B
 			sites = append(sites, all[i])
 			continue
 		}
-		c := &Cap[B]{site: w, Queue: New[B](leastRate)}
-		c.demand.notify, sites = notify, append(sites, c)
+		c := &Cap[B]{site: w, Queue: newQueue[B](leastRate, inTrains)}
+		c.demand, sites = demand{notify: notify, sent: map[netip.Addr]int{}}, append(sites, c)
 	}
 	return append(slices.DeleteFunc(slices.Clone(all), (*Cap[B]).isSite), sites...), sites
 }

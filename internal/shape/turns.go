@@ -33,6 +33,15 @@ func (t *turns[M]) remove(member M) {
 	t.waiting = slices.DeleteFunc(t.waiting, func(s slot[M]) bool { return s.member == member })
 }
 
+// bringForward gives a member that is listed the next turn.
+func (t *turns[M]) bringForward(member M) {
+	t.remove(member)
+	t.waiting = slices.Insert(t.waiting, 0, slot[M]{member, t.clock - 1})
+}
+
+// first returns the member whose turn is next.
+func (t *turns[M]) first() M { return t.waiting[0].member }
+
 // next removes the member whose turn has come.
 func (t *turns[M]) next() M {
 	first := t.waiting[0]

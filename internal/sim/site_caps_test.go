@@ -176,3 +176,26 @@ func TestASitesCapIsSharedByClass(t *testing.T) {
 		s.want(each[0] > 0.7*sum && slices.Min(each) > 0.03*sum, "they get %.0f bytes", each)
 	})
 }
+
+// The server has only acknowledgements to send, but enough to fill the cap. It has 20 of the 59 busy pairs, and is one of 40 hosts.
+func TestAServerUnderAFullCapStillAcknowledgesACrowd(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		c := s.cappedSite(2, 40)
+		server := c.hosts[0]
+		var inward [][]*sim.Transfer
+		for i := range 20 {
+			h := s.AddHost(fmt.Sprint("b", i))
+			h.Reissue(func(h *pkitest.Host) { h.Groups = []string{"b"} })
+			h.Knows(server)
+			h.Start()
+			inward = append(inward, []*sim.Transfer{s.AddTransfer(h, server, sim.TransferOptions{})})
+		}
+		s.run(2 * second)
+		_, alone := s.pulled(inward, second)
+		c.upload(c.hosts[1:]...)
+		s.run(2 * second)
+		_, beside := s.pulled(inward, second)
+		s.Logf("%.0f%%", 100*beside/alone)
+		s.want(beside > 0.25*alone, "it receives %.0f%% of what it did", 100*beside/alone)
+	})
+}
