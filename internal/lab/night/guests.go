@@ -18,8 +18,8 @@ import (
 // Two hosts of the last site are people's workstations too, and run on the servers' cores. An artist exchanges UDP with the
 // first filer until the burst's limit. The other has a rush: one more connection to that filer, in the jobs' direction.
 const (
-	artistRank, rushRank = 0, 1
-	artistPort, rushPort = 4172, 4173
+	artistRank, rushRank           = 0, 1
+	artistPort, rushPort, twinPort = 4172, 4173, 4174
 	// The rush begins at rushFrom, and lasts for a third of Farm.Length.
 	rushFrom = time.Second
 )
@@ -29,15 +29,18 @@ type Guests struct {
 	ArtistLoss float64 `json:"artist_loss"`
 	// ArtistWait is by how much the 99th percentile of its delay has risen.
 	ArtistWait time.Duration `json:"artist_wait_ns"`
-	RushMbit   float64       `json:"rush_mbit"`
-	AloneMbit  float64       `json:"alone_mbit"`
-	TrunkUse   float64       `json:"trunk_use"`
+	// BareLoss and BareWait are the same for its twin outside the tunnel, which meets only the trunk's queues and the lab's own lateness.
+	BareLoss  float64       `json:"bare_loss"`
+	BareWait  time.Duration `json:"bare_wait_ns"`
+	RushMbit  float64       `json:"rush_mbit"`
+	AloneMbit float64       `json:"alone_mbit"`
+	TrunkUse  float64       `json:"trunk_use"`
 }
 
 // visit is one measurement of the guests.
 type visit struct {
-	artist   [2]traffic.TimedResult
-	rushMbit float64
+	artist, bare [2]traffic.TimedResult
+	rushMbit     float64
 }
 
 func (o Options) checkGuests() error {
@@ -71,11 +74,15 @@ func (f *farm) classRules() lab.Settings {
 
 func (f *farm) visitArtist(ctx context.Context, v *visit, span time.Duration) error {
 	const gap = time.Second * 8 * plan.ArtistPacket / plan.ArtistRate
-	ends := [2]traffic.Endpoint{f.first(0, plan.Filer).end(), f.guest(artistRank).end()}
+	ends := [2]*node{f.first(0, plan.Filer), f.guest(artistRank)}
 	var both errgroup.Group
 	for i := range ends {
 		both.Go(func() (err error) {
-			v.artist[i], err = traffic.TimedUDP(ctx, ends[i], ends[1-i], artistPort, plan.ArtistPacket, gap, span)
+			v.artist[i], err = traffic.TimedUDP(ctx, ends[i].end(), ends[1-i].end(), artistPort, plan.ArtistPacket, gap, span)
+			return err
+		})
+		both.Go(func() (err error) {
+			v.bare[i], err = traffic.TimedUDP(ctx, ends[i].machine.Bare(), ends[1-i].machine.Bare(), twinPort, plan.ArtistPacket, 2*gap, span)
 			return err
 		})
 	}
@@ -117,17 +124,26 @@ func (f *farm) hostGuests(ctx context.Context, r *record) error {
 	})
 	err := both.Wait()
 	g := &Guests{RushMbit: v.rushMbit, AloneMbit: f.alone.rushMbit}
-	for i, a := range v.artist {
-		g.ArtistLoss, g.ArtistWait = max(g.ArtistLoss, ratio(int64(a.Lost), int64(a.Sent))), max(g.ArtistWait, a.Delay.P99-f.alone.artist[i].Delay.P99)
-	}
+	g.ArtistLoss, g.ArtistWait = worseWay(v.artist, f.alone.artist)
+	g.BareLoss, g.BareWait = worseWay(v.bare, f.alone.bare)
 	r.Guests = g
 	return err
+}
+
+func worseWay(busy, alone [2]traffic.TimedResult) (loss float64, wait time.Duration) {
+	for i, r := range busy {
+		loss, wait = max(loss, ratio(int64(r.Lost), int64(r.Sent))), max(wait, r.Delay.P99-alone[i].Delay.P99)
+	}
+	return loss, wait
 }
 
 func guestRows() []row {
 	return []row{
 		{"Artist: lost, %; p99, +ms", false, func(p Phase) string {
 			return fmt.Sprintf("%.2f; %.1f", 100*p.Guests.ArtistLoss, 1e3*p.Guests.ArtistWait.Seconds())
+		}},
+		{"Its twin with no tunnel", false, func(p Phase) string {
+			return fmt.Sprintf("%.2f; %.1f", 100*p.Guests.BareLoss, 1e3*p.Guests.BareWait.Seconds())
 		}},
 		{"Rush/alone, Mbit/s", false, func(p Phase) string { return fmt.Sprintf("%.0f/%.0f", p.Guests.RushMbit, p.Guests.AloneMbit) }},
 		{"Their trunk's use, %", false, func(p Phase) string { return fmt.Sprintf("%.0f", 100*p.Guests.TrunkUse) }},

@@ -12,7 +12,8 @@ import (
 
 // CapUse is how a burst's busiest trunk kept to its cap, in shares of that.
 type CapUse struct {
-	// Early is of the third second, and Most of the fullest 5 s on any trunk.
+	// Early is of the third second, Late of the third after the peak's faults, and Most of the fullest 5 s on any trunk.
+	Late  float64 `json:"late"`
 	Early float64 `json:"early"`
 	Most  float64 `json:"most"`
 }
@@ -48,6 +49,7 @@ func (f *farm) capUse(uses map[plan.Trunk]Series) *CapUse {
 	use := new(CapUse)
 	for _, s := range uses {
 		use.Early = max(use.Early, s.mean(2*time.Second, 3*time.Second)/f.SiteCap)
+		use.Late = max(use.Late, s.mean(f.peak()+2*time.Second, f.peak()+3*time.Second)/f.SiteCap)
 		for _, at := range s.At {
 			end := time.Duration(at * float64(time.Second))
 			use.Most = max(use.Most, s.mean(end-5*time.Second, end)/f.SiteCap)
@@ -57,5 +59,7 @@ func (f *farm) capUse(uses map[plan.Trunk]Series) *CapUse {
 }
 
 func capRow() row {
-	return row{"Of the cap: 3rd s/fullest 5 s, %", false, func(p Phase) string { return fmt.Sprintf("%.0f/%.0f", 100*p.Cap.Early, 100*p.Cap.Most) }}
+	return row{"Of the cap: early/late/most, %", false, func(p Phase) string {
+		return fmt.Sprintf("%.0f/%.0f/%.0f", 100*p.Cap.Early, 100*p.Cap.Late, 100*p.Cap.Most)
+	}}
 }
