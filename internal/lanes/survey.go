@@ -185,7 +185,7 @@ func (l *lane) scheduled(flows float64, now mono.Time) schedule.Lane {
 	if !window.Active(now) {
 		return s
 	}
-	s.Goodput, s.Prompt = min(8*window.Rate(), s.Goodput), true
+	s.Goodput, s.Prompt, s.Yields = min(8*window.Rate(), s.Goodput), true, window.Yields()
 	// A window tells a policer from loss that is the path's own. But it takes a queue that was full when it began for distance.
 	rtt, _ := window.RTT()
 	limit, since := 8*window.Policed(now), now.Sub(l.droppedAt)

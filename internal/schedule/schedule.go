@@ -37,6 +37,8 @@ type Lane struct {
 	Striped bool
 	// Careful says that it has a slow flow, which a flapping path would cost more than a late move.
 	Careful bool
+	// Yields says that it gives way to a higher class, so that its window is small by choice.
+	Yields bool
 }
 
 // throttled reports whether a policer holds l further below some rate than a few other flows could.
@@ -268,7 +270,7 @@ func (s *Scheduler) moves(m *model, ready []*candidate, turn bool) (moves []Move
 		ready = slices.DeleteFunc(ready, func(c *candidate) bool { return c.Path == move.To })
 	}
 	if turn && moves == nil && probe == nil {
-		moves = m.exchange(slices.DeleteFunc(lanes, func(i int) bool { return m.lanes[i].Careful }))
+		moves = m.exchange(slices.DeleteFunc(lanes, func(i int) bool { return m.lanes[i].Careful || m.lanes[i].Yields }))
 		if probe = unproved(moves, m.now); probe != nil {
 			return nil, probe
 		}
