@@ -27,6 +27,8 @@ const (
 	mostLoss = 0.06
 	// usualIdle is the chance that a sample meets no queue, outside a crowd.
 	usualIdle = 0.1
+	// Samples meet the same queue unless they are a lag apart, over sureLags.
+	sureLags = 2
 	// serving is the index of a claim that has its turn.
 	serving = -1
 )
@@ -152,6 +154,6 @@ func (c *Claim[T]) balance(share wire.Grant, s window.Sample, now mono.Time) flo
 	gap := min(now.Sub(c.heard), longestWait).Seconds()
 	lag := s.RTT.Seconds() + gap + leastLag
 	c.logWeight = min(max(c.logWeight-weightGain*price*gap/(lag*lag), leastWeight), mostWeight)
-	c.heard, c.tally, c.share, c.sure = now, tally{}, share, c.sure+(1-c.sure)*min(2*share.Idle, 0.5)
+	c.heard, c.tally, c.share, c.sure = now, tally{}, share, c.sure+(1-c.sure)*min(2*share.Idle, 0.5)*min(1, sureLags*gap/lag)
 	return late * gap / lag
 }
