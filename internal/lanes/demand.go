@@ -67,6 +67,7 @@ func (k *driver) readLoads(now mono.Time) {
 	if d.heavy || placer.Rushed(now) {
 		d.lastHeavy = now
 	}
+	k.reviewRush(now)
 }
 
 // want returns how many lanes this host has use for, and until when.
@@ -88,7 +89,7 @@ func (k *driver) want(now mono.Time) (lanes int, until mono.Time) {
 		return 0, mono.Never
 	}
 	lanes = min(k.host.Count+d.extra, k.host.Limit)
-	if k.delay.thrift() > 0 && !k.host.Always && !d.spread && (!k.host.Stripe || d.transfers == 0) {
+	if k.delay.thrift() > 0 && !k.host.Always && !d.spread && !d.striping.rushed && (!k.host.Stripe || d.transfers == 0) {
 		// A new lane's path is unproved, so a transfer on a lossy one waits for the base's failover, which proves the next.
 		lossy := k.lanes[0].loss() > k.manager.Tolerance()+k.share.usualLoss() || k.base().LossSuspected() || k.base().MayHaveFailed(now)
 		lanes = min(lanes, max(d.lanesByFlow(k.share.maySchedule() && k.delay.peer < crowdDelay && !lossy, now), int(k.greeting.own.Want)))

@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/place"
+	"laneway/internal/qos"
 	"laneway/internal/stripe"
 	"laneway/internal/wire"
 )
@@ -19,6 +20,8 @@ type striping struct {
 	// active says that they do.
 	active bool
 	lanes  []stripe.Lane // scratch
+	// rushed says that an urgent transfer has a large share of a crowd's trunk. It then takes every lane, with no policy.
+	rushed bool
 }
 
 // lanesWanted returns how many lanes to have, if there is a free path.
@@ -42,9 +45,30 @@ func (k *driver) mayStripe() bool {
 	return k.host.Stripe && fast < max(k.host.Count, len(k.lanes)-1)
 }
 
+// rushRate is the least share of a trunk, in bytes a second, that is worth every lane. Where all hosts are urgent, none has it.
+const rushRate = 1e6
+
+// reviewRush finds whether the tunnel is rushed. To clear one path for its transfer would take a crowd seconds: see journal/classes.md.
+func (k *driver) reviewRush(now mono.Time) {
+	s := &k.demand.striping
+	urgent := func(l *lane) bool { return l.load.Bulk > 0 && l.Window().Class == qos.Urgent }
+	var share float64
+	if k.demand.streamed > 0 && k.tunnel.Rationed(now) && slices.ContainsFunc(k.lanes, urgent) {
+		share, _ = k.tunnel.Shares(now)
+	}
+	s.rushed = share >= rushRate || s.rushed && share >= 2*rushRate/3
+}
+
 // planStripes marks the lanes of view, which are by number, that streams are spread over.
 func (k *driver) planStripes(view []place.Lane, now mono.Time) {
 	s := &k.demand.striping
+	if s.rushed {
+		*s = striping{rushed: true}
+		for _, l := range k.lanes[1:] {
+			view[l.number].Striped = l.path != nil && !l.mayHaveFailed(now)
+		}
+		return
+	}
 	if !k.mayStripe() || k.scheduler == nil {
 		*s = striping{}
 		return

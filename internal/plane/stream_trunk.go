@@ -100,7 +100,7 @@ func (in *Inbound) grant(seq uint64, asks, marked bool, now mono.Time) {
 		truncated++
 	}
 	a := trunk.Arrival{Bytes: len(d.body), Lost: lost * window.Datagram, Truncated: truncated * window.Datagram}
-	if a.Late, a.Timed = in.lastChunk.Late(int64(d.stamp)); d.chunk&wire.ChunkQueued != 0 {
+	if a.Late, a.Timed = in.lastChunk.Late(int64(d.stamp)); d.chunk&(wire.ChunkQueued|wire.ChunkStriped) != 0 {
 		a.Waiting = ps.from.Len()
 	}
 	if c := &in.stream.Classed; c.Judged() {

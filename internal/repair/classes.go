@@ -84,6 +84,12 @@ func (l *Leg) outlasts(s *Stream) bool {
 	return s.Class() != qos.Unmatched && float64(s.waitingBytes) > 2*deepWait.Seconds()*l.Trains.Rate() && s.share.Fullness() <= 0.5
 }
 
+// sharesStream reports whether l is carrying part of a striped stream. That leaves no backlog while each of its legs takes a whole host's share.
+func (l *Leg) sharesStream() bool {
+	flights := l.flights.all()
+	return l.inFlight > 0 && len(flights) > 0 && len(flights[len(flights)-1].Stream.subflows) > 1
+}
+
 // goesFirst reports whether a stream that has just come to wait passes those that do.
 func (l *Leg) goesFirst(s *Stream) bool { return l.classes.of(s) == qos.Interactive }
 

@@ -134,7 +134,7 @@ func (l *Leg) passLight(b *Batch, mtu int, now mono.Time) {
 func (l *Leg) fillTrain(b *Batch, mtu int, now mono.Time) mono.Time {
 	l.passLight(b, mtu, now)
 	next := l.fill(b, mtu, now)
-	l.Trains.SetWaiting(l.turns.len() > 0)
+	l.Trains.SetWaiting(l.turns.len() > 0 || l.sharesStream())
 	if last := len(b.Bursts) - 1; last >= 0 {
 		b.Bursts[last].Asks = true
 	}

@@ -76,7 +76,7 @@ func (s scene) higherTakesMost(classes [2]qos.Class, ends func(i int) (from, to 
 	s.run(2 * second)
 	each, sum := s.pulled(all, 3*second)
 	s.Logf("%.0f%% of %.0f%%", 100*each[3]/sum, 100*sum*8/3/narrowPath.Rate)
-	s.want(each[3] > 0.45*sum && slices.Min(each) > sum/200 && sum*8/3 > 0.85*narrowPath.Rate, "they get %.0f bytes", each)
+	s.want(each[3] > 0.55*sum && slices.Min(each) > sum/200 && sum*8/3 > 0.85*narrowPath.Rate, "they get %.0f bytes", each)
 }
 
 // Every client claims to be urgent. The hub's rules make one bulk, and later urgent.
@@ -166,5 +166,25 @@ func TestACapIsSharedByClass(t *testing.T) {
 		each, sum := s.pulled(all, 4*second)
 		s.Logf("%.0f", each)
 		s.want(each[0] > 0.8*sum && slices.Min(each) > sum/50 && sum*8/4 > 0.85*rate, "they get %.0f bytes", each)
+	})
+}
+
+// By its weight it is due most of the trunk. Held to one path, it would have to drive the others off that first.
+func TestAnUrgentTransferInACrowdGetsWhatItWouldAlone(t *testing.T) {
+	eitherWay(t, func(s scene, transfer func(hub, client *sim.Host) []*sim.Transfer) {
+		const rate, paths = 25e6, 4
+		c := s.oneSite(sim.Link{Delay: 5 * ms, Rate: rate, Queue: 20 * ms}, paths, 32)
+		setClasses(c.hub, []config.ClassRule{{Rule: config.Rule{Host: c.peers[0].Name}, Class: qos.Urgent}, {Class: qos.Bulk}})
+		var all [][]*sim.Transfer
+		for _, h := range c.peers[1:] {
+			all = append(all, transfer(c.hub, h))
+		}
+		s.run(2 * second)
+		all = append(all, transfer(c.hub, c.peers[0]))
+		s.run(2 * second)
+		each, sum := s.pulled(all, 2*second)
+		rush, used := each[len(each)-1]*8/2/rate, sum*8/2/rate/paths
+		s.Logf("%.0f%% of a path, %.0f%%", 100*rush, 100*used)
+		s.want(rush > 0.75 && used > 0.75, "it gets %.0f%% of a path, and all %.0f%% of the trunk", 100*rush, 100*used)
 	})
 }

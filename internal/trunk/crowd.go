@@ -32,8 +32,6 @@ type crowd struct {
 	load    load
 	// classed says that a member has had another class than normal.
 	classed bool
-	// gentle is as in budget.
-	gentle bool
 	// The last census was taken at taken, and load at counted.
 	taken, counted mono.Time
 }

@@ -13,8 +13,8 @@ import (
 const (
 	// gentleFor is how long they stay so after the last such packet.
 	gentleFor = 2 * time.Second
-	// These take the place of a budget's target, longest train and floorShare, and of classHeadroom. Its first rate is gentleFirst of the usual.
-	gentleTarget, gentleTrain, gentleFloor, gentleHeadroom, gentleFirst = 0.0015, 5 * datagram, 0.75, 3.0, 0.5
+	// These take the place of a budget's target, longest train and floorShare. Its first rate is gentleFirst of the usual.
+	gentleTarget, gentleTrain, gentleFloor, gentleFirst = 0.0015, 5 * datagram, 0.75, 0.5
 	// interactiveBurst is how far ahead of their share those may be.
 	interactiveBurst = 100 * time.Millisecond
 )

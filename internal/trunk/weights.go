@@ -10,15 +10,15 @@ import (
 )
 
 // A budget's share is that of the mean busy host. Each gets that times a factor, by the highest class that it has waiting.
-// One connection has one path, which may be far less than its class is due. So what a host is offered is bounded by what it
-// uses, and it counts for only that use. Otherwise it would flood its path, while the others idled. See journal/classes.md.
+// A host's paths, or its programs, may take far less than its class is due. So what a host is offered is bounded by what it
+// uses, and it counts for only that use. Otherwise it would flood its paths, while the others idled. See journal/classes.md.
 
 const (
 	// classMemory is for how long a sender keeps a class, while only chunks of lower ones come.
 	classMemory = 500 * time.Millisecond
 	// A host is offered classHeadroom times what it uses, or firstPart of the trunk if that is more. Its legs' weights take the
 	// excess off again, which keeps their paths' queues above the mean, so that other lanes leave.
-	classHeadroom, firstPart = 8.0, 1.0 / 16
+	classHeadroom, firstPart = 3.0, 1.0 / 16
 	// leastFirst is the least that firstPart comes to, in shares.
 	leastFirst = 2
 	// One that is offered pressingFrom times its use is pressing.
@@ -88,10 +88,6 @@ func (c *crowd) weigh(now mono.Time) {
 	// These are in shares of the mean host, so all of them come to busy.
 	first := max(leastFirst, firstPart*busy)
 	used := func(m *member) float64 { return m.rate * busy / carried }
-	headroom := classHeadroom
-	if c.gentle {
-		headroom = gentleHeadroom
-	}
 	level := 0.0 // for each unit of weight
 	for range fillings {
 		left, weight := busy, 0.0
@@ -110,7 +106,7 @@ func (c *crowd) weigh(now mono.Time) {
 	}
 	for _, m := range c.members {
 		if m.class != qos.Unmatched {
-			offered := min(level*mix.Weight(m.class), max(first, headroom*used(m)))
+			offered := min(level*mix.Weight(m.class), max(first, classHeadroom*used(m)))
 			m.pressing = used(m) > leastFirst && offered > pressingFrom*used(m)
 			m.factorBits.Store(math.Float64bits(offered))
 		}
