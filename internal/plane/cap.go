@@ -163,20 +163,13 @@ func (t *Tunnel) rateCap() *rateCap {
 	return nil
 }
 
-func outerHeaders(path *Path) int {
-	if path.Addr.Addr().Is4() {
-		return packet.UDPHeaderLen + packet.IPv4HeaderLen
-	}
-	return packet.UDPHeaderLen + packet.IPv6HeaderLen
-}
-
 // chargeSite counts t's datagrams, unless that will be done for the relay's frames that carry them.
 func chargeSite(all caps, t *Tunnel, path *Path, bytes, datagrams int, now mono.Time) {
 	c := all.SiteFor(t.filter.Groups())
 	if c == nil || path.Relay != nil && c == all.SiteFor(relayOf(path).hop.filter.Groups()) {
 		return
 	}
-	c.ChargeSite(t.addrs[0], bytes+datagrams*outerHeaders(path), now)
+	c.ChargeSite(t.addrs[0], bytes+datagrams*path.Headers(), now)
 	if other := rangeCapOn(all, path); other != nil {
 		c.Under(other.Bits())
 	}
@@ -184,7 +177,7 @@ func chargeSite(all caps, t *Tunnel, path *Path, bytes, datagrams int, now mono.
 
 // charge counts GSO batches as IP packets.
 func charge(all caps, path *Path, gsos []GSOBatch, now mono.Time) {
-	c, headers := rangeCapOn(all, path), outerHeaders(path)
+	c, headers := rangeCapOn(all, path), path.Headers()
 	for _, t := range gsos {
 		if c != nil && t.Segment > 0 {
 			c.Charge(len(t.Data)+headers*((len(t.Data)+t.Segment-1)/t.Segment), now)

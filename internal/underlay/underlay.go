@@ -4,6 +4,7 @@ package underlay
 import (
 	"net/netip"
 
+	"laneway/internal/packet"
 	"laneway/internal/wire"
 )
 
@@ -59,6 +60,14 @@ type Path struct {
 
 // Fixed reports whether the path is all that there is of its kind: it has no ports or links to choose, and nothing to punch.
 func (p Path) Fixed() bool { return p.Relay != nil || p.OverTCP() }
+
+// Headers returns the bytes of UDP and IP that each datagram has beside its own.
+func (p Path) Headers() int {
+	if p.Addr.Addr().Is4() {
+		return packet.UDPHeaderLen + packet.IPv4HeaderLen
+	}
+	return packet.UDPHeaderLen + packet.IPv6HeaderLen
+}
 
 // ByHop returns the path held to one of its route's next hops, which its ports pick. With no hops it is unchanged.
 func (p Path) ByHop(hops []int) Path {
