@@ -33,6 +33,25 @@ By its weight the rush is due 46% of the trunk, and its path has 12%. That gap i
 - A stream that loses its share may have 17 s of packets queued. One drop there, to slow TCP, stopped the receiving program for all that time. Such a queue now drops nothing. A drop from just before the fall still does that, as its retransmission may not pass the queue.
 - A faster weight for the legs that an urgent one outranks, by 3 or 6 times, gave the rush nothing in scenes and less in frames, and raised the queues by 3 ms.
 
+### An urgent transfer takes every lane
+
+Real daemons gave the rush 47 to 64% of what it got alone. **The wrong guess** in all the rows above was that it must keep to one path. To clear that takes seconds, and half of it is lost meanwhile. Striping existed, but its policy starts only when a window finds its path full, which a leg under a budget never does.
+
+So an urgent transfer with a share of 1 MB/s or more now opens all its lanes, and takes them all. These are two seeds of `--length 6s`. Alone it gets about 92 Mbit/s.
+
+| Design | Rush, scenes; frames | Trunk used, % |
+|---|---|---|
+| One path, offered 8 times its use | 53–59; 27–45 | 92–93; 98 |
+| That, with `lanes.stripe` on every host | 41–51; 34–38 | 94; 97–99 |
+| All lanes, once its own has a weight under 0.5 | 169–187; 60–66 | 89–92; 97–98 |
+| All lanes at once, offered 1.4 times its use | 67–79; 37–89 | 94; 97–98 |
+| Twice | 114–144; 102–112 | 94–95; 95–99 |
+| **Three times,** with the two fixes below | 160–167; 94–150 | 92–94; 95–98 |
+
+- Each leg of a striped stream with no backlog took the whole host's grant, and its chunks never said that the host was busy. It got 40 times another's share where 16 was due. Both were so with `lanes.stripe` too.
+- A larger first offer, of an eighth or a quarter of the trunk, changed nothing on 12 seeds. In its first second the rush is held by TCP, which leaves slow start in the crowd's queue.
+- Hosts that were striped once stayed so at first. A crowd's first grants are high, so a crowd that was all urgent was then all striped.
+
 ## The artist
 
 Its packets take no turn, so they wait only in their path's queue. That is 7 ms on average, but trains meet by chance, and the slowest 1% find it full. Nothing says which legs share the artist's path, so the whole trunk must be *gentle*, for as long as interactive packets are sent.
@@ -77,4 +96,13 @@ There each leg has a window, and one cannot take from another. One transfer join
 
 At 20 ms a window's target is 0.5 ms of queue, so there is no room for a lower target beneath it. At 80 ms CUBIC's own growth is the limit for the 8 s of a run.
 
-Of 12 seeds, the tests fail on two: on seed 10 an urgent transfer between one pair gets only 27%, and on seed 12 an interactive one gets 33% of a crowd's trunk. Neither was traced.
+### Two seeds that failed
+
+Both came of a lane that moved while its path had a queue, and took that queue for distance. The tests now pass on 24 seeds, where the least share is 66%. Their threshold is back at 55%.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| An urgent transfer between one pair got 27% | A lane that gave way looked like one with a small TCP window, and was exchanged with another, again and again. Each new leg stopped giving way | Such a lane is not exchanged |
+| An interactive one got 33% of a crowd's trunk | With 300 samples a second, its leg was sure of its least delay within 0.2 s, all inside one queue | Samples count by the time between them |
+
+A leg that moves for another reason still stops giving way, until the next drain.

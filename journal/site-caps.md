@@ -44,9 +44,9 @@ Simulated, with real `plane` and CUBIC: a cap of 40 Mbit/s at 20 ms, 30 hosts an
 | None is left | 3, which is its share | 100 |
 | The most in any second | 98 | 100 |
 
-- **CoDel's 5 ms** left one connection 88 to 95%, as its cuts emptied the queue. A site's cap signals at 25 ms, and not at all in the second after a host first has to ask. Flows are queued apart, so light ones do not wait that long.
+- **CoDel's 5 ms** left one connection 88 to 95%, as its cuts emptied the queue. A site's cap signals at 25 ms at the soonest, and not at all in the second after a host first has to ask. Flows are queued apart, so light ones do not wait that long.
 - **A host that waited asked for everything** at first. Then each small burst would take a full share for 400 ms. It now asks for its backlog, and for four times its use if it has used its part. 19 hosts that send a burst every 0.7 s leave the busy one 89%.
-- **A part that falls 200-fold,** as the last lighthouse dies, leaves seconds of packets queued. Those over 2 s old are dropped, which cut the transfer's stall from 2.0–2.4 s to 1.0–1.4. On seed 7 of 12 it is still 4.5 s, which was not traced.
+- **A part that falls 200-fold,** as the last lighthouse dies, leaves seconds of packets queued. A queue stalls a program only after a drop, whose retransmission waits behind it all. Dropping what was over 2 s old left stalls of 1.0 to 4.5 s, the longest on seed 7. Now a backlog that has waited 0.5 s, and would take 1.5 s more at the host's whole rate, is dropped at once. All 12 seeds stall for under 1.8 s.
 
 ### A crowd that ends all at once
 
@@ -58,27 +58,54 @@ Simulated, with real `plane` and CUBIC: a cap of 40 Mbit/s at 20 ms, 30 hosts an
 | No signal to a flow with under 16 KiB waiting; under 128 KiB | 1.52; 1.50 | 13; 0 |
 | With the first, a busy host confirms a deep cut after 60 ms | 1.52 | 13 |
 
-Neither was kept.
+Neither was kept then. The tail is still there: as the last third ends, a cap is 60 to 80% used.
+
+## Why real crowds did not fill a cap
+
+At 1c68add8, 304 real hosts took 3.86 times their limit under a cap of twice the trunk, against 1.24 with none. A cap of half was 34 to 46% full in its third second. We blamed late renewals, and lengthened loans. **That was mostly wrong:** 64 hosts on four cores showed the same with time to spare.
+
+| Cause | How it showed | Now |
+|---|---|---|
+| **A server had one host's part,** though it must acknowledge 150. Its site's uploads starved those acknowledgements, and so the other direction | Calls to it took 1.3 s, and 7.5 s once queues were deeper. The simulated night has uploads in one direction only, and never showed it | A host weighs as much as it has busy peers |
+| **The cap smoothed.** A part of 2.6 Mbit/s has 160 bytes in 0.5 ms, so each packet left alone | 4.6 datagrams a segment, against 2.4 with no cap | Turns of up to 40 ms or 24 KiB (`shape/manner.go`) |
+| **CoDel at 25 ms** left four connections six packets | TCP resent 16% | It also needs 128 KiB or 0.5 s |
+| **The first few hosts to wait were given all that was spare,** and then finished | A simulated crowd sent nothing at 0.4 s | A lease grows by 8 times a request, and a new backlog asks every 50 ms |
+| **A loan that shrinks is lost to everybody for a second,** as the dealer goes by the new one and the host by the old | A lighthouse's *return* left 58% of a cap | Loans move by 1% a request. A host no longer holds back a part for its own traffic |
+| A late answer took a host to 1/64 of its share | By reading | A lease outlasts its term, up to what the host has itself lent |
+| The dealer cut a lengthened loan back to the usual term, and a change of rate forgot a late host's credit | By reading | |
+
+The steps, on 64 real hosts and four shared cores, with a cap of half of 160 Mbit/s. Each is one run of frames, with up to a third of the time stolen. The cap allows 2.0.
+
+| After | Times the limit | Of the cap: third second; fullest 5 s, % | Render CPU-s a Gbit | Calls' p99, ms |
+|---|---|---|---|---|
+| Nothing | 3.71 | 74; 84 | 21 | 1,261 |
+| Trains and deeper queues | 3.54 | 78; 81 | 11 | 7,514 |
+| Weights by peers | 2.70 | 94; 93 | 12 | 115 |
+| The changes to leases | 2.50 | 96; 96 | 15 | 142 |
+
+And in `simnight --cap 0.5 --length 4s --phases frames`, one or two seeds each, the last job took 3.9 at first, 3.0 with trains, weights and leases that outlast, and 2.6 with the ramp. The first two had `--wait 30ms`; without it the second was 2.9.
+
+- **A turn waits for its credit, and leaves no debt,** or a call would wait 40 ms behind it. At a server a short message also passes the other peers' trains.
+- **The count of peers** is first the sum of their bytes squared, over the sum of the squares. Alone that fed on itself: a starved server gave few peers a turn, and so fell from 20 to 2. Those that wait now count too.
+- **When to signal a slow flow** is a trade. In the simulation, at 0.2, 0.5, 1 and 5 s, frames resent 13, 3.5, 1.5 and 1.8%. On real hosts 1.5 s resent 11% against 19, but 27 of 60 uploads stalled against none. What is dropped here has used none of the cap.
+- **Messages** are now read by the thread that receives them. That saves two wake-ups a request, and was not timed alone.
+- **Not built: the cap at the streams' exit,** where packets already queue. It would need no signals of its own, but a second scheduler of legs for hosts outside a crowd. Nor longer loans while a cap is far from full: a lighthouse that died then would keep its part for 6 s.
 
 ## Real daemons
 
-**On hosts that are short of CPU, a cap is not filled, and one that is never reached is not free.** No run has exceeded a cap. Six hosts, in `e2e`, are dealt over 90% of one as a lighthouse is killed.
+`lanelab night --sites 2 --rtt 20ms --hosts 304 --length 8s` on a VM of 32 vCPUs that ran nothing else, once each, on one seed. Each cell has scenes and then frames. A night with a cap also runs a fleet, and one without does not. No run has exceeded a cap.
 
-These are `lanelab night --sites 2 --rtt 20ms` on a 32-vCPU VM, once each, at 1c68add8. Its neighbours took 27 to 61% of the time. A night with a cap also runs a fleet, and one without does not.
+| Cap, of the trunk | Stolen, % | Times the trunk's limit | CPU-s a Gbit: filer | Render | Of the cap: third second, % | Fullest 5 s |
+|---|---|---|---|---|---|---|
+| None | 0 | 1.18; 1.22 | 2.0; 3.2 | 4.0; 7.4 | | |
+| Twice, before | 27–57 | 2.63; 1.86 | 4.8; 3.6 | 15.1; 13.3 | | |
+| Twice | 1–19 | 1.19; 1.23 | 2.3; 2.6 | 5.4; 7.4 | | |
+| Half, with a lighthouse killed in the scenes' third second, and before loans moved slowly | 0 | 2.50; 2.51 | 2.7; 3.4 | 5.8; 11.5 | 72; 98 | 96; 96 |
 
-| Hosts, phase | Cap, of the trunk | Of the cap: third second; fullest 5 s, % | Times the trunk's limit | CPU-s a Gbit: filer; render |
-|---|---|---|---|---|
-| 304, scenes | None | | 1.24 | 2.3; 5.1 |
-| | Twice | | 3.86 | 5.8; 21 |
-| | Half, and a lighthouse is killed | 46; 81 | 3.66 | 7.5; 20 |
-| 604, frames | The same | 34; 52 | 11.2 | 12.5; 75 |
+### Beside e3a2b90a
 
-We guessed that loans lapsed, as a renewal had only 125 ms to spare and such hosts wait longer for a core. So a loan now lasts longer by twice the lateness that its host has lately seen, and a host with little traffic keeps what it needs of its own share. In the simulation a cap stays 97% full under 150 ms of jitter each way.
-**Real daemons have not confirmed that.** With 84 hosts on four full cores and a cap of twice the trunk, two seeds took 2.46 and 2.02 before, 2.00 and 2.20 after, and 1.98 and 1.58 with no cap and no fleet. After it, caps of a half and a quarter had 77 to 94% in their fullest 5 s.
-
-In one profile under the cap of twice the trunk, the messages were 8% of the render hosts' CPU, beside the wake-ups that they cause. The filer still queued and dropped packets there, probably as a cap allows bursts of only 4 ms.
-
-Next: run those rows on a quiet machine, against a fleet with no cap. Then the suspects are the messages, which each cross three goroutines of a sleeping host, those 4 ms, and a full cap's cutting of packets to 0.5 ms of its rate, which undoes trains.
+One real fleet had a lighthouse, a capped host, a receiver and a bystander on that release. Every transfer arrived whole. What new hosts sent to old ones was capped. `fleet status` named the old sender and the old lighthouse as `not_applied`, and neither of the others, whom the cap does not concern. The old lighthouse was left out of the dealers.
+An old host counts toward the shares and lends nothing. So the new one of two had half of the cap, as for a host that is switched off.
 
 ## Not built
 

@@ -61,7 +61,15 @@ So a heavy UDP flow on such a lane begins a stream, whatever it carries. The win
 The real runs had four cores of a busy VM, at raised priority, with no time stolen. The UDP flow itself got 19 to 23 Mbit/s, against 22, and none out of order.
 **That sign was not safe after all.** A steady 4 Mbit/s in the night's crowd then lost 74 to 81%, as it was dealt one host's share. Beside 24 CUBIC transfers on each of two paths of 10 Mbit/s it lost 62 to 90% in the simulation, as its window yielded to them.
 So the rule now holds only outside a crowd, and while another of the tunnel's lanes carries a transfer with no queue and little loss. The simulated results above are unchanged by that.
-Beside those 24 it now loses 25%, exactly as with the rule off. With no tunnel it loses 8 to 10%, and that older gap was not traced.
+Beside those 24 it now loses 25%, exactly as with the rule off. With no tunnel it lost 8 to 10%, **but that gap is chance.** A steady flow falls into step with a simulated drop-tail queue, and a few bytes change its loss threefold. These are the percentages lost, on six seeds each, at the same 4 Mbit/s:
+
+| Payload, bytes | No tunnel | No tunnel, with 60 bytes more | Laneway |
+|---|---|---|---|
+| 1,000 | 21–27 | 14–17 | 20–21 |
+| 1,200 | 16–34 | 19–22 | 20–25 |
+| 1,260 | 19–21 | 32–36 | 8–21 |
+
+Laneway's probes did add 8 to 14% to the flow's bytes, as it searched for a path that loses less. Real links were not tried.
 
 Flows of datagrams under 1,200 bytes still get no window. The stream lasts as long as the flow is heavy, even if it slows to fit its path.
 
