@@ -8,8 +8,8 @@ import (
 const (
 	// gcPercent trades collections for memory, which costs little: moving packets makes no garbage.
 	gcPercent = 50
-	// A heap below smallHeap has Go's own percentage, as a collection's fixed cost is then most of it.
-	smallHeap, smallGCPercent = 4 << 20, 100
+	// A heap below smallHeap may grow further, as a collection's fixed cost is most of it, and would come just as transfers begin.
+	smallHeap, smallGCPercent = 4 << 20, 200
 	// A large heap has room for no more than maxGarbage, or else for leastGCPercent.
 	maxGarbage     = 256 << 20
 	leastGCPercent = 20

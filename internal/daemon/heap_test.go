@@ -33,7 +33,7 @@ func TestHeapIsTrimmedWhenCalmAndWorthIt(t *testing.T) {
 }
 
 func TestALargeHeapKeepsLessRoomForGarbage(t *testing.T) {
-	for megabytes, want := range map[uint64]int{0: 100, 4: 50, 200: 50, 512: 50, 1024: 25, 8192: 20} {
+	for megabytes, want := range map[uint64]int{0: 200, 4: 50, 200: 50, 512: 50, 1024: 25, 8192: 20} {
 		if got := gcPercentFor(megabytes << 20); got != want {
 			t.Errorf("%d MB may grow by %d%%, want %d%%", megabytes, got, want)
 		}
