@@ -231,7 +231,7 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 		return true
 	}
 	if len(it.Data) <= c.Quantum() || it.Segments() == 1 {
-		batch.buffer = o.pages.take(raw)
+		batch.buffer = o.pages.Take(raw)
 		batch.packets, batch.joined = [][]byte{batch.buffer.Bytes[:len(raw)]}, it.Segments()-1
 		o.enqueue(batch, now)
 		return true

@@ -69,7 +69,7 @@ func (o *Outbound) gatherCapped(batch capped, now mono.Time) {
 	}
 	if !o.plane.peers.shut(batch.peer, now) || batch.continuesDatagram() || !o.plane.returnToGate(batch, now) {
 		o.releasing = batch.backlog
-		o.pages.lend(batch.queue, batch.buffer)
+		o.pages.Lend(&batch.queue.adopting, batch.buffer)
 		for _, b := range batch.packets {
 			o.admit(batch.queue, b, now)
 		}

@@ -117,7 +117,7 @@ func (p *Plane) Expire(now mono.Time) mono.Time {
 	t.expiring.Lock()
 	defer t.expiring.Unlock()
 	p.peers.noticePause(now)
-	return min(t.out.releaseGates(now), p.expireQueues(now), p.wakeups.expire(now), t.in.expireFrames(t.unread, now), t.in.expireStreams(now), p.guard.Expire((*device)(t.in), t.unread, now))
+	return min(t.out.releaseGates(now), p.expireQueues(now), p.wakeups.Expire(now, wakeupSlack, (*Tunnel).notifyActive), t.in.expireFrames(t.unread, now), t.in.expireStreams(now), p.guard.Expire((*device)(t.in), t.unread, now))
 }
 
 func (p *Plane) expireQueues(now mono.Time) mono.Time {

@@ -40,7 +40,7 @@ type Ingress struct {
 	fragments  fragment.Table
 	unfinished unfinished
 	withheld   withheld
-	adopting   int // see adoptReads
+	adopting   repair.Adopting
 	overflows  *bound.Counts
 }
 

@@ -12,6 +12,7 @@ import (
 	"laneway/internal/packet"
 	"laneway/internal/place"
 	"laneway/internal/qos"
+	"laneway/internal/repair"
 	"laneway/internal/tail"
 	"laneway/internal/wire"
 )
@@ -40,12 +41,12 @@ type Outbound struct {
 	buf []byte
 	// The batch has so many packets and bytes, and those that no stream has taken lie in buf[:used].
 	packets, bytes, used int
-	pages                readPages
+	pages                repair.Pages
 	locked               []*Ingress
 	items                []item
 	groups               []group
 	merges               []merge
-	turns                []turnToSend // scratch
+	turns                []offload.Turn // scratch
 	cutter               offload.Cutter
 	body                 []byte   // scratch, for a marker or a head
 	releasing            *backlog // set if the packets come out of a rate cap
@@ -110,7 +111,7 @@ func (o *Outbound) Gather(q *Ingress, from Queue, now mono.Time) (read Gathered,
 		if o.used+maxRead > len(o.buf) { // the packets in hand stay where they are
 			o.buf = make([]byte, longBatchBytes+maxRead)
 		}
-		b, err := o.read(q, from)
+		b, err := o.pages.Read(from, &q.adopting, o.buf[o.used:o.used+maxRead], o.allocate)
 		size := len(b)
 		if size == 0 || err != nil {
 			return read, err
@@ -169,7 +170,7 @@ func (o *Outbound) Flush(now mono.Time) {
 func (o *Outbound) flush(now mono.Time) {
 	groups := o.groups
 	o.send(now)
-	o.pages.release()
+	o.pages.Release()
 	for i := range groups {
 		o.awaitRoom(groups[i].sender, now)
 	}
@@ -464,14 +465,14 @@ func (o *Outbound) reserve() {
 }
 
 func (o *Outbound) send(now mono.Time) {
-	o.now, o.turns = now, byLength(o.turns[:0], o.items)
+	o.now, o.turns = now, offload.ByLength(o.turns[:0], len(o.items), func(i int) *offload.Super { return &o.items[i].Super })
 	for i, g := range o.groups {
 		if g.batch == nil {
 			continue
 		}
 		seq := g.batch.first
 		for _, turn := range o.turns {
-			if it := &o.items[turn.item]; it.group == i {
+			if it := &o.items[turn.Packet]; it.group == i {
 				if seq = o.sealItem(it, g.sender, g.batch, seq); it.tail != tail.Untouched {
 					g.batch.noteTail(it, seq)
 				}

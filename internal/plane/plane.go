@@ -48,6 +48,7 @@ import (
 	"laneway/internal/route"
 	"laneway/internal/seal"
 	"laneway/internal/single"
+	"laneway/internal/timer"
 	"laneway/internal/underlay"
 )
 
@@ -136,7 +137,7 @@ type Plane struct {
 
 	own     ownSender
 	timers  holdTimers
-	wakeups wakeups
+	wakeups timer.Deferred[*Tunnel] // one for each SleepDeferred at most
 	pacers  single.Pacers[*sender]
 	streams hostStreams
 	early   expectations

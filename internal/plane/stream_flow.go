@@ -164,7 +164,7 @@ func (o *Outbound) forward(it *item, f *flow, now mono.Time) {
 	o.touchStripe(f)
 	it.streamed = true
 	if it.SliceSegment() != 0 {
-		o.push(f, o.pages.record(&it.Super), it.Segments(), now)
+		o.push(f, o.pages.Record(&it.Super), it.Segments(), now)
 		return
 	}
 	o.cutter.Reset(&it.Super, false)

@@ -1,8 +1,6 @@
 package plane
 
 import (
-	"slices"
-	"sync"
 	"time"
 
 	"laneway/internal/mono"
@@ -31,7 +29,7 @@ func (t *Tunnel) noteActive(now mono.Time) {
 	case atOnce:
 		t.notifyActive(0)
 	default:
-		if t.plane.wakeups.add(wakeup{t, now, now.Add(delay)}) {
+		if t.plane.wakeups.Add(t, now, delay) {
 			t.plane.cfg.Alarm(now.Add(delay))
 		}
 	}
@@ -41,43 +39,4 @@ func (t *Tunnel) notifyActive(stamp mono.Time) {
 	if !t.plane.notify(Event{Kind: EventActive, Tunnel: t, Stamp: stamp}) {
 		t.Sleep()
 	}
-}
-
-// wakeups is the deferred events, oldest first. A tunnel has one for each SleepDeferred at most.
-type wakeups struct {
-	mu      sync.Mutex
-	waiting []wakeup
-	due     []wakeup // scratch, for expire
-}
-
-type wakeup struct {
-	tunnel    *Tunnel
-	stamp, at mono.Time
-}
-
-// add reports whether no other is waiting.
-func (ws *wakeups) add(w wakeup) bool {
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	ws.waiting = append(ws.waiting, w)
-	return len(ws.waiting) == 1
-}
-
-// expire is for one goroutine at a time, and returns when it is next due.
-func (ws *wakeups) expire(now mono.Time) mono.Time {
-	next, n := mono.Never, 0
-	ws.mu.Lock()
-	for n < len(ws.waiting) && ws.waiting[n].at <= now {
-		n++
-	}
-	ws.due, ws.waiting = append(ws.due[:0], ws.waiting[:n]...), slices.Delete(ws.waiting, 0, n)
-	if len(ws.waiting) > 0 {
-		next = ws.waiting[0].at.Add(wakeupSlack)
-	}
-	ws.mu.Unlock()
-	for _, w := range ws.due {
-		w.tunnel.notifyActive(w.stamp)
-	}
-	clear(ws.due)
-	return next
 }
