@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 func TestWaitingIsAShortageOnlyWithNoCoreToSpare(t *testing.T) {
@@ -36,4 +37,26 @@ func TestThrottlingIsReadFromEitherKindOfCgroup(t *testing.T) {
 			t.Errorf("%+v: got %d, want %d", group, got, want)
 		}
 	}
+}
+
+const twoCores = "cpu  9 9 9 9000 900 0 0\ncpu0 1 2 3 4000 500 0 0\ncpu2 1 2 3 100 100 0 0\ncpu3 1 2 3 300 100 0 0\nintr 2 3 4 5 6 7\n"
+
+func TestOnlyTheDaemonsCoresCountAsIdle(t *testing.T) {
+	var allowed unix.CPUSet
+	allowed.Set(2)
+	allowed.Set(3)
+	if got := meanIdle(twoCores, &allowed); got != 3 {
+		t.Errorf("they were idle for %v s, want 3", got)
+	}
+}
+
+func FuzzMeanIdle(f *testing.F) {
+	f.Add(twoCores)
+	f.Fuzz(func(t *testing.T, stat string) {
+		var allowed unix.CPUSet
+		allowed.Set(0)
+		if got := meanIdle(stat, &allowed); !(got >= 0) {
+			t.Errorf("idle for %v s", got)
+		}
+	})
 }

@@ -4,7 +4,6 @@ package hostload
 
 import (
 	"context"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -151,17 +150,6 @@ func cpuTime() time.Duration {
 	var u unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &u) // it fails only for a bad argument
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
-}
-
-// waitTime is how long the threads have been ready to run without running. That covers too few cores,
-// busy neighbours and a cgroup's quota alike.
-func waitTime() (sum time.Duration) {
-	threads, _ := procfs.AllThreads(os.Getpid())
-	for _, thread := range threads {
-		s, _ := thread.Schedstat()
-		sum += time.Duration(s.WaitingNanoseconds)
-	}
-	return sum
 }
 
 // tcpLimit returns a sysctl's last value, or 0 if it cannot be read.
