@@ -84,12 +84,60 @@ The same two seeds, in turn with the last row above. That took 1.21 and 1.19 tim
 - **One P** spares the second thread that each hand-over to the control goroutine wakes, and a fifth of the switches. It gained 5 to 6% on four cores, but at full size only in frames. It would need a rule for going back, and lets any long goroutine stall the data path.
 - **Longer trains are the one large gain**, and they leave the render hosts' cores only 82% busy. But paths idle more, so the phases took 4 to 8% longer. They would suit a filer that is short of cores.
 
+## Fewer threads, records and collections
+
+A trace of one render host shows what a train costs it: two sleeps, two sends, and about twenty system calls, of which nine are epoll's. No kernel function has over 4% of its samples, and no function of ours over 1%.
+So there is no hot spot to mend, only events to leave out.
+
+| Change | Why | Gain by itself |
+|---|---|---|
+| The thread that a tick or a report wakes takes the control turn. The inbox holds pointers, and a small heap may double | Each woke a second thread. The inbox's unused room was 2.7 MB of a heap of 3.7 | Render hosts: 10% in scenes and in frames, and 19% of their switches. Two earlier nights gave 6% in scenes |
+| The same, but with the heap's old percentage | | **Nothing**, in two nights. We infer that the empty inbox had been ballast, without which the heap was collected more often |
+| `offload.Rejoiner` joins a connection's reads, up to 23 kB | TCP answers an acknowledgement with eight reads of two segments. Each was judged by both firewalls, kept as a record, and sent with its headers | The filers: 1.57 to 1.42 CPU-seconds a Gbit, in one profiled night each, but nothing that three pairs of plain nights could show. Render hosts: nothing. `flows1000`: 4.7 Gbit/s (4.5 to 6.2) against 3.9 (3.5 to 4.1), with all these changes but the last |
+| A heap under 4 MB may treble, and reach 8 MB | Collections were 16% of the first 15% of frames, when every host has them | 4% ± 2.5 in scenes, and nothing in frames |
+| The host's load is read by raw calls, and only as far as needed | A reading was 2 to 3% of a phase, and 6.5% of its beginning | Not timed alone |
+
+The render hosts' gains are of 204 hosts that ran five builds in one night, on four shared cores, corrected for each host's bytes. Their standard error is 2% in scenes and 4% in frames.
+
+All together, with the thinning below, at 900 hosts on a VM of 32 vCPUs that ran nothing else. Scenes alone, on three seeds in turn:
+
+| | 3d825fef | With these changes |
+|---|---|---|
+| CPU-seconds a Gbit: render hosts | 4.51†, 4.21, 4.15 | 3.80, 3.92, 3.76 |
+| The busiest filer | 2.29†, 2.12, 2.05 | 1.99, 1.99, 1.97 |
+| Times the limit | 1.45†, 1.22, 1.22 | 1.26, 1.17, 1.19 |
+| Calls' slowest 1%, ms | 1,009†, 563, 531 | 312, 431, 342 |
+| Jobs that stalled for 3 s | 87†, 0, 3 | 1, 0, 0 |
+| Seconds of the trunk's that carried headers and repeats | 0.7†, 0.7, 0.6 | 0.3, 0.4, 0.3 |
+| TCP resent, % | 3.7†, 3.2, 2.8 | **4.5, 4.3, 4.7** |
+| The render hosts' cores, % busy | 94†, 93, 95 | 91, 92, 93 |
+
+† That machine's first night.
+
+**Both targets are still missed.** Render hosts gained 7 to 9%, and the filer 4 to 6%. Frames were run only with 110 hosts.
+TCP resends more, we think because a queue that must slow it now drops a record of up to 16 segments, and not of 2. Those never crossed the trunk.
+
+One pair is no slower. On four shared cores, with three seeds in turn, `single` gave 10.9 Gbit/s (8.7 to 11.6) against 10.6 (9.1 to 12.2), and `unshaped8` 11.3 for both. `rpc-idle` took 354 µs (328 to 368) against 347 (334 to 365).
+
+- **A wrong guess:** that a series of short reads has no PSH until its end. The first `Rejoiner` stopped at one, and joined nothing in 150,000 reads. Linux sets it on every super-packet.
+- **Thinning TCP's acknowledgements as they are read** (`experiments/cpu/thin-at-read.patch`) was not kept. With 110 hosts and three seeds in turn, frames took 1.43 to 1.52 datagrams a segment against 1.48 to 1.53, and the filer 1.26 to 1.29 CPU-seconds a Gbit against 1.24 to 1.35.
+
 ## What is left
 
-- **The inbox** is 2.7 MB of a render host's heap of 3.7, and all pointers. A collection, at 3 to 7% of a phase, mostly scans that.
-- **A tick or a report wakes two threads.** The goroutine that the poller wakes could run the turn itself.
-- **The route check** asks the kernel about 24 times a second on a host with four peers: 3%.
-- **Larger super-packets** would spare the filer most of its reads. That is `tcp_min_tso_segs`, which is the operator's.
+Shares are of a render host's CPU in scenes, on four cores. None of these was built.
+
+| | Share | What stands in the way |
+|---|---|---|
+| Go's scheduler, and the sleeps themselves | 15% | A wait in the kernel would keep a P, and so the monitor awake |
+| TCP's acknowledgement, and the Ack | 9% and 6% | They often leave by different lanes. The rider above gained 2 to 4% |
+| The first of a train's two wake-ups | About 4% | A UDP socket has no low-water mark. To wake only for the last datagram needs a second socket, and a timer for its loss |
+| The route check: 19 look-ups a second on a host with five peers | 3.5% | The kernel announces no path MTU, expiry or dead router, so a slower check is a slower repair |
+| The outer epoll set | Under 2% | To leave it armed would pass each event up two sets |
+
+**An idle host** takes 0.7 ms a second, with 20 switches, and these changes did nothing for that (42 hosts of each build, for 20 s). It is 6% of what a render host uses in the night.
+Its chores run on Go's timers, at two or three moments in each second, and each wakes the monitor and two threads. One `timerfd` for them all would spare most of the switches.
+
+**The filer's kernel** still splits, sends and frees a buffer for each two segments. `tcp_min_tso_segs` would end that, and is the operator's. So would a long MSS, which makes a first flight as much longer.
 
 ## Idle calls
 
