@@ -91,9 +91,9 @@ So there is no hot spot to mend, only events to leave out.
 
 | Change | Why | Gain by itself |
 |---|---|---|
-| The thread that a tick or a report wakes takes the control turn. The inbox holds pointers, and a small heap may double | Each woke a second thread. The inbox's unused room was 2.7 MB of a heap of 3.7 | Render hosts: 10% in scenes and in frames, and 19% of their switches. Two earlier nights gave 6% in scenes |
+| The thread that a tick or a report wakes takes the control turn. The inbox holds pointers, and a small heap may double | Each woke a second thread. The inbox's unused room was 2.7 MB of a heap of 3.7 | Render hosts: 10% in scenes and in frames, and 19% of their switches. An earlier night gave 6% in scenes |
 | The same, but with the heap's old percentage | | **Nothing**, in two nights. We infer that the empty inbox had been ballast, without which the heap was collected more often |
-| `offload.Rejoiner` joins a connection's reads, up to 23 kB | TCP answers an acknowledgement with eight reads of two segments. Each was judged by both firewalls, kept as a record, and sent with its headers | The filers: 1.57 to 1.42 CPU-seconds a Gbit, in one profiled night each, but nothing that three pairs of plain nights could show. Render hosts: nothing. `flows1000`: 4.7 Gbit/s (4.5 to 6.2) against 3.9 (3.5 to 4.1), with all these changes but the last |
+| `offload.Rejoiner` joins a connection's reads, up to 23 kB | TCP answers an acknowledgement with eight reads of two segments. Each was judged by both firewalls, kept as a record, and sent with its headers | The filers: 1.57 to 1.42 CPU-seconds a Gbit, with the first row, in one profiled night each, but nothing that three pairs of plain nights could show. Render hosts: nothing. `flows1000`: 4.7 Gbit/s (4.5 to 6.2) against 3.9 (3.5 to 4.1), with all these changes but the last |
 | A heap under 4 MB may treble, and reach 8 MB | Collections were 16% of the first 15% of frames, when every host has them | 4% ± 2.5 in scenes, and nothing in frames |
 | The host's load is read by raw calls, and only as far as needed | A reading was 2 to 3% of a phase, and 6.5% of its beginning | Not timed alone |
 

@@ -301,3 +301,34 @@ func TestAHandshakesRouteIsLookedUpAheadOnlyWhileControlIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnIdleWorkerWithLittleToDoStandsInForControl(t *testing.T) {
+	for name, c := range map[string]struct {
+		kind     plane.EventKind
+		events   int
+		deadline mono.Time
+		idle     bool
+		standsIn bool
+	}{
+		"a report":      {plane.EventLaneControl, 1, mono.Never, true, true},
+		"a busy worker": {plane.EventLaneControl, 1, mono.Never, false, false},
+		"many reports":  {plane.EventLaneControl, workerBurst + 1, mono.Never, true, false},
+		"a handshake":   {plane.EventHandshake, 1, mono.Never, true, false},
+		"a due timer":   {plane.EventLaneControl, 1, always, true, false},
+	} {
+		timer := new(alarm) // it is set for sooner than any deadline
+		control, r := newControl(timer, func() plane.IO { return nil }), &recorder{deadline: c.deadline}
+		control.machine = r
+		control.Mind()
+		for source := range c.events {
+			control.inbox.post(from(c.kind, source))
+		}
+		if len(control.inbox.bell) > 0 {
+			t.Errorf("%s: the bell rang while the inbox was minded", name)
+		}
+		control.Leave(c.idle)
+		if handled, rang := len(r.events) > 0, len(control.inbox.bell) > 0; handled != c.standsIn || rang == c.standsIn {
+			t.Errorf("%s: handled at once: %t; the bell rang: %t", name, handled, rang)
+		}
+	}
+}
