@@ -35,7 +35,7 @@ var loads = map[string]load{
 	"short": {1, short}, "pull1000": {1, atOnce(pull, 1000, 256<<10)}, "push1000": {1, atOnce(push, 1000, 256<<10)},
 	"long-pull1000": {1, bulk(pull, 1000)}, "long-push1000": {1, bulk(push, 1000)},
 	"file": {1, atOnce(pull, 1, 32<<20)}, "upload": {1, atOnce(push, 1, 32<<20)},
-	"pull-crowd": {100, atOnce(pull, 4, 2<<20)}, "push-crowd": {100, atOnce(push, 4, 2<<20)},
+	"pull-crowd": {100, atOnce(pull, 2, 1<<20)}, "push-crowd": {100, atOnce(push, 2, 1<<20)},
 	"pull-30": {30, atOnce(pull, 4, 2<<20)}, "push-30": {30, atOnce(push, 4, 2<<20)},
 	"echo1": {1, echo(1)}, "echo256": {1, echo(256)},
 }

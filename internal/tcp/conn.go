@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -23,11 +22,7 @@ import (
 )
 
 const (
-	// A host that has read a run writes within answerTime, if only its count. A connection that brings nothing
-	// for stallTime after a write, and for as long as it took to make, has stalled.
-	// The kernel could not tell that of the way beyond a proxy.
-	answerTime, stallTime = 100 * time.Millisecond, 400 * time.Millisecond
-	writeTime             = 10 * time.Second
+	writeTime = 10 * time.Second
 	// idleTime ends a pipe that its dialler has no use for. A tunnel is tested more often. Its peer waits twice as long.
 	idleTime = 30 * time.Second
 	// unsent is the most that waits in the kernel, where it can be neither seen nor dropped.
@@ -54,24 +49,26 @@ type conn struct {
 	// patience is stallTime, and how long it took to make from begun, which is a few round trips.
 	begun    time.Time
 	patience time.Duration
-	// blocked runs checkBlocked while writing is set.
-	blocked *time.Timer
-	writing atomic.Bool
+	// watch runs checkStall, and watched says that it is set.
+	watch   *time.Timer
+	watched atomic.Bool
+	// writing and delivering say that it waits for the socket, and for its inbox.
+	writing, delivering atomic.Bool
 	// owed says that a run has been read since the last write.
-	owed  atomic.Bool
-	heard mono.Instant
+	owed atomic.Bool
+	// asked is when runs were first written since it last heard anything.
+	asked, heard mono.Instant
 	// count is of the bytes of the runs that have been read.
 	count atomic.Uint64
-
-	stallMu  sync.Mutex
-	awaiting bool // a read deadline is set
+	// The kernel had sent so many segments at the last lag, and sent so many again.
+	segments, resent uint32
 }
 
 // carry runs ws as the pipe's connection until it ends, and returns why.
 func (p *pipe) carry(ws *websocket.Conn, begun time.Time) error {
 	c := &conn{pipe: p, ws: ws, raw: ws.NetConn().(*tls.Conn).NetConn().(*gathering), begun: begun, patience: p.session.carrier.stall + time.Since(begun)}
-	c.blocked = time.AfterFunc(math.MaxInt64, c.checkBlocked)
-	defer c.blocked.Stop()
+	c.watch = time.AfterFunc(math.MaxInt64, c.checkStall)
+	defer c.watch.Stop()
 	c.ctx, c.end = context.WithCancelCause(p.session.carrier.ctx)
 	c.heard.Set(mono.Now())
 	p.attach(c)
@@ -86,7 +83,7 @@ func (p *pipe) carry(ws *websocket.Conn, begun time.Time) error {
 	p.session.carrier.log.Debug("A connection by TCP ended", "addr", p.session.path.Addr, "pipe", p.number, "after", time.Since(begun), "patience", c.patience, "error", err)
 	// What stalls one, as a NAT that forgets, mostly stalls all. Traffic would find each out in turn.
 	if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() {
-		p.session.endUnheard(mono.Now().Add(-stallTime), errSuspect)
+		p.session.endUnheard(max(c.asked.Get(), c.heard.Get()).Add(answerTime), errSuspect)
 	}
 	return err
 }
@@ -97,7 +94,6 @@ func (c *conn) write() error {
 	for answerSet := true; ; {
 		var err error
 		if queued := c.take(c); queued != nil {
-			c.await(true)
 			err = c.send(*queued)
 			release(queued)
 		}
@@ -139,35 +135,9 @@ func (c *conn) send(message []byte) error {
 	binary.BigEndian.PutUint64(message, c.count.Load())
 	_ = c.ws.SetWriteDeadline(time.Now().Add(writeTime)) // it only stores that
 	c.writing.Store(true)
-	c.blocked.Reset(c.patience)
 	defer c.writing.Store(false)
-	defer c.blocked.Stop()
+	c.await(len(message) > countLen)
 	return c.raw.gather(func() error { return c.ws.WriteMessage(websocket.BinaryMessage, message) })
-}
-
-// checkBlocked ends a write that lasts while nothing is read. What was read as it began has ended await's wait.
-func (c *conn) checkBlocked() {
-	switch silence := mono.Now().Sub(c.heard.Get()); {
-	case !c.writing.Load():
-	case silence >= c.patience:
-		c.end(os.ErrDeadlineExceeded)
-	default:
-		c.blocked.Reset(c.patience - silence)
-	}
-}
-
-// await starts the wait for anything to be read, unless that has begun, or ends it.
-func (c *conn) await(awaiting bool) {
-	c.stallMu.Lock()
-	defer c.stallMu.Unlock()
-	if c.awaiting == awaiting {
-		return
-	}
-	var deadline time.Time
-	if c.awaiting = awaiting; awaiting {
-		deadline = time.Now().Add(c.patience)
-	}
-	_ = c.ws.NetConn().SetReadDeadline(deadline) // the read finds any failure
 }
 
 func (c *conn) read() error {
@@ -179,12 +149,12 @@ func (c *conn) read() error {
 		if err != nil {
 			return err
 		}
-		if c.confirm(c, binary.BigEndian.Uint64(count), mono.Now()) {
+		if c.confirm(c, binary.BigEndian.Uint64(count), mono.Now(), c.heldByPath) {
+			c.abort(errLags)
 			return errLags
 		}
 		for err == nil {
 			c.heard.Set(mono.Now())
-			c.await(false)
 			err = c.readRun(message)
 		}
 		if !errors.Is(err, io.EOF) {
@@ -212,6 +182,8 @@ func (c *conn) readRun(message io.Reader) error {
 	c.counted(h)
 	now := mono.Now()
 	s.pipes[pipeOf(h.Channel)].use(now)
+	c.delivering.Store(true)
+	defer c.delivering.Store(false)
 	c.inbox.add(c.ctx, udp.Message{Data: data, Segment: int(h.Segment), From: s.path.Addr, Carrier: s.path.Carrier, Channel: h.Channel, Stamp: now})
 	return nil
 }

@@ -87,7 +87,7 @@ func (p *pipe) connect() (*websocket.Conn, time.Time, error) {
 	if won.err != nil {
 		return nil, won.begun, won.err
 	}
-	ctx, cancel := context.WithTimeout(s.carrier.ctx, 2*(s.carrier.stall+time.Since(won.begun)))
+	ctx, cancel := context.WithTimeout(s.carrier.ctx, 2*(s.carrier.stall+slowTime+time.Since(won.begun)))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = won.conn.NetConn().Close() })()
 	dialer := websocket.Dialer{
@@ -127,8 +127,9 @@ func (s *session) race() racer {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, connectTime)
 	defer cancel()
-	ended, over := make(chan racer), make(chan struct{})
+	ended, reached, over := make(chan racer), make(chan struct{}, racers), make(chan struct{})
 	defer close(over)
+	started := time.Now()
 	first, next := s.turn.Load(), time.NewTimer(0)
 	for begun, failed := uint32(0), uint32(0); ; {
 		select {
@@ -138,7 +139,7 @@ func (s *session) race() racer {
 				next.Reset(stagger)
 			}
 			go func() {
-				r.conn, r.err = c.dial(ctx, r.remote)
+				r.conn, r.err = c.dial(ctx, r.remote, reached)
 				select {
 				case ended <- r:
 				case <-over:
@@ -147,6 +148,10 @@ func (s *session) race() racer {
 					}
 				}
 			}()
+		case <-reached: // so its peer may only be busy
+			if begun < racers {
+				next.Reset(max(2*stagger, time.Since(started)))
+			}
 		case r := <-ended:
 			if r.err == nil {
 				return r
@@ -159,12 +164,14 @@ func (s *session) race() racer {
 	}
 }
 
-func (c *Carrier) dial(ctx context.Context, remote config.HostPort) (*tls.Conn, error) {
+// dial tells reached once it has only TLS left to do.
+func (c *Carrier) dial(ctx context.Context, remote config.HostPort, reached chan<- struct{}) (*tls.Conn, error) {
 	kernel := &net.Dialer{Timeout: connectTime / 2, Control: c.setOptions}
 	raw, err := webproxy.Dial(ctx, kernel, remote.String(), func() (net.Conn, error) { return kernel.DialContext(ctx, "tcp", remote.String()) })
 	if err != nil {
 		return nil, err
 	}
+	reached <- struct{}{}
 	// The tunnel's handshake proves who is there. So a proxy or balancer that ends TLS can do no more than a router can to UDP.
 	conn := tls.Client(&gathering{Conn: raw}, &tls.Config{ServerName: remote.Host, InsecureSkipVerify: true})
 	if err := conn.HandshakeContext(ctx); err != nil {

@@ -103,20 +103,24 @@ func (p *pipe) take(c *conn) (queued *[]byte) {
 		return nil
 	}
 	queued, p.queued = p.queued, nil
-	p.kept.add((*queued)[countLen:], mono.Now())
+	begun := mono.Now()
+	if p.number == 0 { // whose flows have no window to keep the queue short
+		begun = p.since
+	}
+	p.kept.add((*queued)[countLen:], begun)
 	return queued
 }
 
 // confirm takes the peer's count, and reports whether c lags so far that another path is worth a try.
 // If the next lags too, the cause is likely the link, so each is given twice as long as the last.
-func (p *pipe) confirm(c *conn, read uint64, now mono.Time) (lags bool) {
+func (p *pipe) confirm(c *conn, read uint64, now mono.Time, heldByPath func() bool) (lags bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.conn != c {
 		return false
 	}
 	lag := p.kept.confirm(read, now)
-	if lag <= c.patience {
+	if lag <= c.patience || !heldByPath() {
 		return false
 	}
 	if now.Sub(p.lagged) > lagMemory {

@@ -19,6 +19,8 @@ func (p *pipe) attachNew() *conn {
 	return c
 }
 
+func always() bool { return true }
+
 // runLen is that of a run of addByte's.
 const runLen = wire.RunHeaderLen + 1
 
@@ -48,13 +50,13 @@ func TestWhatWasNotConfirmedGoesFirstOnTheNextConnection(t *testing.T) {
 			p.addByte(b, mono.Now())
 			p.take(old)
 		}
-		p.confirm(old, runLen, mono.Now())
+		p.confirm(old, runLen, mono.Now(), always)
 		if c.end(p, old); p.heldUntil.Get() > mono.Now() {
 			p.heldUntil.Set(mono.Now().Add(time.Hour)) // however slowly this runs
 		}
 		p.addByte('d', mono.Now())
 		next := p.attachNew()
-		p.confirm(old, 3*runLen, mono.Now())
+		p.confirm(old, 3*runLen, mono.Now(), always)
 		if stale, got := p.takeBytes(old), p.takeBytes(next); got != c.want || stale != "" {
 			t.Errorf("%s: the next took %q, and the old one %q", name, got, stale)
 		}
@@ -83,7 +85,7 @@ func TestALinkThatAlwaysLagsIsSoonLeftInPeace(t *testing.T) {
 	lagOnce := func() {
 		c := p.attachNew()
 		p.kept.add(make([]byte, runLen), now)
-		if now = now.Add(3 * stallTime); p.confirm(c, runLen, now) {
+		if now = now.Add(3 * stallTime); p.confirm(c, runLen, now, always) {
 			ended++
 		}
 	}

@@ -17,14 +17,14 @@ type unconfirmed struct {
 	runs []byte
 	// The connection has carried so many bytes of runs in all, and so many before these.
 	sent, before uint64
-	// One message at a time is timed. It followed so many bytes, and left at timedAt, which is otherwise 0.
+	// One message at a time is timed. It followed so many bytes, and set out at timedAt, which is otherwise 0.
 	timed   uint64
 	timedAt mono.Time
 }
 
-func (u *unconfirmed) add(message []byte, now mono.Time) {
+func (u *unconfirmed) add(message []byte, begun mono.Time) {
 	if u.timedAt == 0 {
-		u.timed, u.timedAt = u.sent, now
+		u.timed, u.timedAt = u.sent, begun
 	}
 	if len(u.runs) == 0 {
 		u.before = u.sent

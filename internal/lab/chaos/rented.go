@@ -89,12 +89,12 @@ func (r *run) end(h *lab.Host) traffic.Endpoint {
 	return e
 }
 
-// dealToRented gives the rented hosts half of the outages, and one that can be upgraded half of the upgrades.
+// dealToRented gives the rented hosts most of the outages, and the one that can be upgraded most of the upgrades.
 func dealToRented(seed uint64, faults []Fault) {
 	rng := rand.New(rand.NewPCG(seed, 2))
 	draw := deck(rng, rentedHosts)
 	for i, f := range faults {
-		switch theirs := rng.IntN(2) == 0; {
+		switch theirs := rng.IntN(4) > 0; {
 		case theirs && f.Kind.in(Hosts):
 			faults[i].Host = draw().Name
 		case theirs && f.Kind == Upgrade:
