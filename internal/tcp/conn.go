@@ -60,8 +60,7 @@ type conn struct {
 	asked, heard mono.Instant
 	// count is of the bytes of the runs that have been read.
 	count atomic.Uint64
-	// The kernel had sent so many segments at the last lag, and sent so many again.
-	segments, resent uint32
+	path  pathState
 }
 
 // carry runs ws as the pipe's connection until it ends, and returns why.
@@ -149,7 +148,7 @@ func (c *conn) read() error {
 		if err != nil {
 			return err
 		}
-		if c.confirm(c, binary.BigEndian.Uint64(count), mono.Now(), c.heldByPath) {
+		if c.confirm(c, binary.BigEndian.Uint64(count), mono.Now(), c.blame) {
 			c.abort(errLags)
 			return errLags
 		}

@@ -113,14 +113,14 @@ func (p *pipe) take(c *conn) (queued *[]byte) {
 
 // confirm takes the peer's count, and reports whether c lags so far that another path is worth a try.
 // If the next lags too, the cause is likely the link, so each is given twice as long as the last.
-func (p *pipe) confirm(c *conn, read uint64, now mono.Time, heldByPath func() bool) (lags bool) {
+func (p *pipe) confirm(c *conn, read uint64, now mono.Time, blame func(time.Duration, mono.Time) time.Duration) (lags bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.conn != c {
 		return false
 	}
-	lag := p.kept.confirm(read, now)
-	if lag <= c.patience || !heldByPath() {
+	lag := blame(p.kept.confirm(read, now), now)
+	if lag <= c.patience {
 		return false
 	}
 	if now.Sub(p.lagged) > lagMemory {

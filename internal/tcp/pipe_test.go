@@ -19,7 +19,7 @@ func (p *pipe) attachNew() *conn {
 	return c
 }
 
-func always() bool { return true }
+func always(lag time.Duration, _ mono.Time) time.Duration { return lag }
 
 // runLen is that of a run of addByte's.
 const runLen = wire.RunHeaderLen + 1
