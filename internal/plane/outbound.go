@@ -237,11 +237,8 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		f.version = version
 		if f.stream != nil {
 			f.stream.Retries.Note(&it.Super)
-		} else if len(it.Data) >= place.FullSegment {
+		} else if f.carriesTransfer(it) || len(it.Data) >= place.FullSegment {
 			t.placer.Foresee(&f.place, now)
-		}
-		if it.Info.Proto == packet.UDP && f.stream == nil && len(it.Data) >= fullDatagram {
-			f.noteCarried(it)
 		}
 		if f.due(t, now) || f.stream != nil && f.stream.Retries.Repeated() {
 			it = o.review(it, f, &key, t, now)

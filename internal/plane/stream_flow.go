@@ -76,11 +76,17 @@ func (l *Lane) SetOverrun(until mono.Time) { l.overrun.Set(until) }
 // fullDatagram is the least length of the packets of a transfer over UDP (RFC 9000, 14).
 const fullDatagram = 1200
 
-// noteCarried looks at what a UDP flow is sending. Others than those that carry a transfer may be real-time, and take a stream only if they overrun their path.
-func (f *flow) noteCarried(it *item) {
-	if headers := it.Info.L4 + packet.UDPHeaderLen; !it.Info.LaterFragment && len(it.Data) > headers {
-		f.carried.Note(it.Data[headers:], max(1, it.SegmentLen()-headers))
+// carriesTransfer reports whether the item is a full datagram of a transfer inside UDP, whose start is then treated as TCP's.
+// Other UDP may be real-time, and takes a stream only if it overruns its path.
+func (f *flow) carriesTransfer(it *item) bool {
+	headers := it.Info.L4 + packet.UDPHeaderLen
+	if it.Info.Proto != packet.UDP || len(it.Data) < fullDatagram || len(it.Data) <= headers || it.Info.LaterFragment {
+		return false
 	}
+	if f.carried.Note(it.Data[headers:], max(1, it.SegmentLen()-headers)); f.carried.Reliable() {
+		f.place.Opens()
+	}
+	return f.carried.Reliable()
 }
 
 // beginStream follows move, whose generation the stream takes.

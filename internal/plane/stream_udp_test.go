@@ -86,3 +86,22 @@ func TestQUICIsNotRepairedAfterItsDeadline(t *testing.T) {
 		t.Errorf("%d datagrams of an outage of %d are lost, and the last to come is %d of %d", lost, outage, f.next, f.sent)
 	}
 }
+
+func TestQUICIsRepairedFromItsFirstDatagramsWhereTCPIs(t *testing.T) {
+	for want, prefix := range [][]byte{quicPrefix, rtpPrefix} {
+		w, p := newPair(t, true)
+		f := udpFlow{&transfer{pair: p, src: portOf(p.a.v4, 1), dst: portOf(p.b.v4, openPort)}, prefix}
+		f.openLanes()
+		p.ab.Lanes().Placer().ExpectCrowd(w.now)
+		for i := range 10 {
+			f.datagram()
+			if f.step(); i == 2 {
+				w.take()
+			}
+			w.flow()
+		}
+		if f.settle(); f.lost() != want {
+			t.Errorf("of a flow that begins with %x, %d datagrams are lost, want %d", prefix, f.lost(), want)
+		}
+	}
+}
