@@ -39,5 +39,20 @@ Eight BBR transfers on 8 × 50 Mbit/s at 80 ms with 5% of loss, in turn, on four
 
 ## What is left
 
-13 of those 42 are still over 5% below no tunnel. One run of each is chancy, as a start that ends early costs seconds with no tunnel too. They were not traced one by one.
+13 of those 42 are still over 5% below no tunnel. One run of each is chancy, as a start that ends early costs seconds with no tunnel too.
+
+**The tunnel's headers take 4.2 of those 5 points,** so most such networks are within 1% of what a tunnel could carry. Three more rules were tried on `simbench rough --tcp bbr`: end all of a tunnel's BBR streams once one is held up, end one under 20 ms of jitter, and end one in a queue of under an eighth of the round trip (`experiments/windows/bbr-without-streams.patch`).
+
+| Networks | | Mean, % of clean paths | Over 5% below no tunnel | Over 10% | Over 20% |
+|---|---|---|---|---|---|
+| 80 that the rules were drawn from | As it is | 95.8 | 21 | 9 | 3 |
+| | The first rule | 96.6 | 18 | 6 | 1 |
+| | All three | 96.8 | 21 | 3 | 1 |
+| | `lanes.windows: false` | 96.4 | 18 | 5 | 2 |
+| 120 fresh ones | As it is | 96.0 | 21 | 4 | 3 |
+| | All three | 96.2 | 18 | 5 | 3 |
+
+So they gained only where they were tuned, and were not kept. With no streams at all the count is much the same, so what is left is not repair's doing.
+The two worst fresh networks lose 7 and 8%. In one, all seven transfers began on one path of four, and took 9 s to spread. In the other, lanes kept moving onto each other's paths. So the next step is the scheduler's evidence under heavy loss.
+
 A connection that comes through a gateway or from a container is not seen, and keeps its stream. So does one in a crowd, or with `lanes.stripe`.

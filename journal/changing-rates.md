@@ -59,4 +59,6 @@ It pays only with waits of one to three seconds at the sender. A path that has d
 ## What stands in the way
 
 The target of 85% of the paths is missed, at 64 to 78%. A connection needs 250 kB in flight for 100 Mbit/s at 20 ms, and that is 400 ms of queue at 5 Mbit/s. Either it waits that long, or CUBIC is cut and takes over a second to grow back.
-Only early acknowledgement parts TCP's window from the path's rate.
+
+**Wrong guess:** that early acknowledgement would mend it, as it parts TCP's window from the path's rate. In turn, on four busy vCPUs with 4 to 25% stolen, it gave 236, 277 and 241 Mbit/s of 346, against 250, 247 and 258 without.
+The sender then dropped almost nothing. So by elimination the rest is the lanes' moves, and a window that needs about 19 round trips to grow twentyfold. Quicker growth was not tried together with early acknowledgement.

@@ -94,6 +94,7 @@ These are 120 hosts on four busy vCPUs, whose cores were the limit, with two see
 | A stream's backlog follows its measured rate, from 24 KiB (`experiments/windows/backlog-by-measured-rate.patch`) | 19, 3 | 7.3, 6.6 | 8.4, 18.9 |
 | **No promise before the proof** | 1, 0 | 5.6, 2.2 | 6.8, 5.8 |
 
+At 900 hosts, on the quiet VM and in turn, frames then took **1.29, 1.29 and 1.25** times their limit, against 1.57, 1.26 and 1.25 with the switch off. One or two jobs stalled, against 17, 0 and 0.
 The 240 files took a mean of 145 and 147 ms with the proof, and 144 and 149 without.
 
 ## In the chaos

@@ -84,6 +84,7 @@ Four cores of a busy VM, with no time stolen, and 8 × 50 Mbit/s. Each figure is
 | 5% at 80 ms: CUBIC; BBR | 348 | | 300, 247; **114**, 295 | BBR: 231, 261 |
 
 As it landed, in turn with e3a2b90a, 10% loss with CUBIC gave 235 and 286, against 30 and 23.
+Three later runs had 293, 239 and 299, with up to 15% stolen.
 
 ## What is left
 

@@ -32,14 +32,37 @@ If the path delivers an eighth more, the delay before was its own, and the floor
 | The ceiling is the floor and the present reach | 99, 93 | 96, 53 | 33 | |
 | **That, with the latest delay at the lower rate as the floor, and no pause in growth under the ceiling** | 99, 96 | 99, 86 | 33 | |
 
-On real daemons with 20 ms of jitter, in turn, one transfer got 101 and 100% of its path, and with e3a2b90a 34 and 91.
+On real daemons with 20 ms of jitter, in turn, one transfer got 101 and 100% of its path, and with e3a2b90a 34 and 91. Six later runs had 100 or 101.
 
 ## The other three
 
-Only windows read the judge so far. `experiments/windows/one-judge-everywhere.patch` moves `RTT.Queued`, `Delay.Standing` and `compat`'s comparisons to it, with each probe as a round. A lane's window settles what its probes leave unknown.
+Only windows read the judge's verdict. These still do not:
+
+| Estimator | Its samples | What it decides |
+|---|---|---|
+| `path.RTT.Queued` | Probes' round trips, 5 ms above the least | Whether loss is a fault (`path`, `lanes/failover.go`, `lanes/uplinks.go`, `compat`), and whether UDP overruns its path |
+| `path.Delay.Standing` | One-way delays of reports and probes, against their deviation | Whether a lane with no window is full, and whether two paths are apart (`schedule`) |
+| `trunk`'s `gauge` | The mean delay of all a trunk's trains, above the judge's `Least` | The budget. It steers a mean over many paths, where the judge asks whether one path's shortest delay stands |
+| `compat`'s `load` and `plateau` | A Nebula's tests | Whether its path is filling, or has become longer |
+
+`experiments/windows/one-judge-everywhere.patch` moves `RTT.Queued`, `Delay.Standing` and `compat`'s comparisons to it, with each probe as a round. A lane's window settles what its probes leave unknown.
 The tests of `path`, `schedule` and `compat` pass with it, and `lossy-link-is-kept-at-40-ms` did not show in one run, as bounded round trips no longer count.
 But a burst then leaves fewer lanes full (`TestOnlyLastingQueuesAreBottlenecks`), `TestLightFlowsStayOnTheirPathsWhileACoreStalls` sees other moves, and one seed of striping filled 4.7 paths of the 5 that it must. None was traced.
 Probes are so sparse that a real queue's swings look like jitter, so their verdict is often unknown.
+
+The patch was later measured on 16 fresh seeds of each case, at 51e814b6. These are the median and the worst, in % of the ideal:
+
+| `simbench` | As it is | One judge |
+|---|---|---|
+| `random` | 101.7, 76 | 101.6, 77 |
+| `wan` | 99.7, 81 | 99.4, 81 |
+| `rough` | 100.4, 65 | 100.3, 65 |
+| `jitter`, `unequal`, `calls` | 102.6, 102.7, 102.5 | The same, within 0.1 |
+| `trunk40` | 101.2, 94 | 101.0, 88 |
+| `rough/rates` | 111.9, 103 | 111.1, 97 |
+| `1/random` | 102.5, 61 | 101.7, 68 |
+
+No median gains, the code grows by 31 lines, and failover's verdicts would change with three tests untraced. It nearly halves the worst share of control traffic in `random` and `rough`. So it stays out: the judge needs many samples in a round trip, and these callers have one in many round trips.
 
 ## Wrong guesses
 

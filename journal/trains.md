@@ -121,3 +121,4 @@ A copy of a lost tail cannot be told from an overtaken original.
 
 So a wait above 8 ms is now halved once six in a row have saved nothing. Waits that overlap count as one, so one overflow changes nothing. From 100 ms it is back at 12 in about a second of frequent loss.
 A path that does reorder then loses a late datagram only where it loses over six for each that it reorders.
+In seven runs of each, two at once on four vCPUs, the worst round's ninth decile was 50 ms. Before, it was 125 in one run and under 29 in the rest. That is too few to show the cure, which a test of the `Sequencer` holds.

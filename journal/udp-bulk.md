@@ -78,3 +78,16 @@ Flows of datagrams under 1,200 bytes still get no window. The stream lasts as lo
 Eight QUIC transfers got 126 to 302 Mbit/s of 365 in seven more runs of 8 or 10 s, on a VM with a load of about 100. The target is 75%, and three runs met it.
 In three of them each connection was recorded. Some have 40 to 44 Mbit/s, which is their whole path. Others have 15 to 17, or about 30, and the sum rises by about one packet for each of those in a round trip. The daemons dropped nothing.
 With no loss on the paths, one to four of the eight were slow in the same way. So the likely cause is that quic-go leaves slow start at a delay of 5 ms, which one repair or one late wake-up gives, and its Reno then needs over 10 s. That was not confirmed inside quic-go.
+
+### The delay was the base's queue
+
+Several TCP connections that begin together on a long path turn heavy at their first full segment, and so take lanes before their first flights collide. That needed a SYN. Eight QUIC connections sent their first 24 KiB on the base, together.
+Now a transfer inside UDP counts as a new connection too. Real daemons on four busy vCPUs, with up to 5% stolen, in Mbit/s of 365:
+
+| | QUIC |
+|---|---|
+| Before, in turn with the next row | 207, 216, 177, 258, 157, 249 |
+| As a new connection, and always repaired from its first datagram | 265, 329, 349, 336, 302 |
+| As a new connection only | 352, 284, 298 |
+
+TCP in VXLAN had 310, 309 and 305 before the change.
