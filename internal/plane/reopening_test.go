@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/offload"
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet"
 	"laneway/internal/packet/packettest"
@@ -103,5 +104,28 @@ func TestAWaitingUpdateAndTheTestsOfItsTunnel(t *testing.T) {
 				t.Errorf("%d tests and %d updates, want %d and %d", tests(), updates, c.tests, c.updates)
 			}
 		})
+	}
+}
+
+// What a Rejoiner has read ahead would otherwise stay with its thread, while others read on.
+func TestAReleasedUpdateDoesNotEndABatchThatHasReadAhead(t *testing.T) {
+	for before := 250; before < 256; before++ { // about a batch
+		w, p := newPair(t, true)
+		holdUpdate(w, p)
+		read := func(port uint16, size int) []byte {
+			segment := packettest.Segment{Seq: 5, Ack: 7, Window: 10, Flags: packet.ACK, Payload: make([]byte, size)}
+			return offloadtest.Super(packettest.TCP(netip.AddrPortFrom(p.a.v4, port), netip.AddrPortFrom(p.b.v4, openPort), segment), 1000)
+		}
+		q := queue(append(slices.Repeat([][]byte{read(2, 1)}, before), read(1, 2000), read(3, 1)))
+		for len(q) > 0 {
+			var thread offload.Rejoiner
+			thread.Begin(&q, p.a.out)
+			_, _, _ = p.a.out.Take(p.a.ingress, &thread, w.now) // this queue never fails
+			p.a.out.Flush(w.now)
+		}
+		w.flow()
+		if got, want := len(p.b.packets()), before+4; got != want {
+			t.Errorf("after %d reads, the peer has %d packets of %d", before, got, want)
+		}
 	}
 }

@@ -91,10 +91,10 @@ func (t *Tunnel) ReviewWithheld(now mono.Time) {
 	}
 }
 
+// admitAll does not count toward Full, which would belie Outlasts.
 func (o *Outbound) admitAll(q *Ingress, reads [][]byte, now mono.Time) {
 	for _, raw := range reads {
 		o.admit(q, raw, now)
-		o.packets++
 	}
 }
 
