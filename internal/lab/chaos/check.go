@@ -180,7 +180,7 @@ func (r *Record) failover() Verdict {
 		}
 		v.Checked++
 		// A host whose daemon is down has no address to connect from or to.
-		refused := t.Received == 0 && slices.ContainsFunc(r.Faults, func(f Fault) bool {
+		refused := t.Received == 0 && (t.Error != "" || !r.answered(t.Pair)) && slices.ContainsFunc(r.Faults, func(f Fault) bool {
 			return f.Kind == Kill && f.Parts(t.Pair) && t.At < f.end()+slack && t.At+t.Elapsed > f.At
 		})
 		// Its program must be told, and not see an end.
