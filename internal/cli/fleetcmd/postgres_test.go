@@ -159,4 +159,6 @@ func TestARunningAuthorityFillsAnEmptiedPostgres(t *testing.T) {
 
 	check(t, postgres.Exec(r.database, "INSERT INTO head TABLE head"))
 	r.refuses("a dump has been loaded over", "token")
+	check(t, postgres.Exec(r.database, "DELETE FROM head"))
+	r.refuses("tables have been emptied", "token")
 }

@@ -119,6 +119,9 @@ func (s *Store) IsEmpty(ctx context.Context) bool {
 	}), ErrEmpty)
 }
 
+// errHeadless is not put right by a new head, which a dump that is being loaded would double.
+var errHeadless = errors.New("the fleet's tables have been emptied: unless a dump is being loaded, drop them, and an authority makes and fills them again")
+
 // Migrate brings the database to the latest format. It waits for no writer if there is nothing to do.
 func (s *Store) Migrate(ctx context.Context) error {
 	steps := []string{schema + `INSERT INTO head VALUES (1, 0);`, roundsSchema}
@@ -127,7 +130,9 @@ func (s *Store) Migrate(ctx context.Context) error {
 		if heads, err := one[int](tx, s.countHeads); err != nil || heads == 0 {
 			return err
 		}
-		if format, err = one[int](tx, `SELECT format FROM head`); err == nil && (format < 1 || format > len(steps)) {
+		if format, err = one[int](tx, `SELECT format FROM head`); err == nil && format == 0 {
+			err = errHeadless
+		} else if err == nil && (format < 0 || format > len(steps)) {
 			err = fmt.Errorf("the database has format %d, and this version of Laneway reads 1 to %d", format, len(steps))
 		}
 		return err
