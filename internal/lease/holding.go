@@ -213,7 +213,8 @@ func (h *holding) ask(send func(netip.Addr, request), now mono.Time) {
 		requests[i], a.lends, lends = r, float64(r.Lends), lends+float64(r.Lends)
 	}
 	for i, a := range h.accounts { // the other hosts' loans are divided much as its own
-		requests[i].Wants = uint64(wants * (a.lends + kept*h.share()) / (lends + max(1, answering)*kept*h.share()))
+		part := (a.lends + kept*h.share()) / (lends + max(1, answering)*kept*h.share())
+		requests[i].Uses, requests[i].Wants = uint64(part*h.used), uint64(part*wants)
 	}
 	h.asked, h.due = now, now.Add(h.period(now))
 	h.limit.SetRate(h.allowed(now), now) // before anybody can use the loans

@@ -41,10 +41,10 @@ type request struct {
 	// Lends is lent until For after that grant arrived. So however late the request is, the dealer thinks it no longer than it is.
 	Lends uint64
 	For   time.Duration
-	// Wants is what it is likely to use. Waits says that packets of that Class have had to, so that it may use any more.
-	Wants uint64
-	Waits bool
-	Class qos.Class
+	// Uses is what it has just used, and Wants what it is likely to. Waits says that packets of that Class are short of rate.
+	Uses, Wants uint64
+	Waits       bool
+	Class       qos.Class
 	// Peers is as in shape.Usage.
 	Peers uint16
 }

@@ -16,8 +16,8 @@ const (
 	countGap = 50 * time.Millisecond
 	// The reserve of a full pool is left for hosts that have just begun to send.
 	reserve = 0.01
-	// Of what nobody wants, a part is spread ahead of need. The rest is for whoever asks first, who then need not wait for others' leases to end.
-	spread = 0.25
+	// Of what is far from being used, a part is spread equally, so that small bursts do not wait. The rest is for whoever asks first.
+	spread = 0.3
 	// A lease grows to a share for each peer at once, and from there by ramp. Otherwise the first few of a crowd would take all.
 	ramp = 8
 	// maxLeases bounds those that a host has not confirmed, and maxBorrowers the hosts.
@@ -35,7 +35,7 @@ type pool struct {
 	// These are as of counted. All of size lasts as long as any lease that is made before the next count.
 	counted mono.Time
 	size    float64
-	// level is the most of what it wants that a host gets, for each unit of weight. If all have that, they get a bonus for each unit of claim.
+	// level is the most of what it wants that a host gets, for each unit of weight. Each gets a bonus too.
 	level, bonus float64
 	// mix counts the peers of those that wait.
 	mix qos.Mix
@@ -45,11 +45,11 @@ type pool struct {
 
 // borrower is a host, as its dealer knows it.
 type borrower struct {
-	heard mono.Time
-	loan  term
-	wants float64
-	waits bool
-	class qos.Class
+	heard       mono.Time
+	loan        term
+	uses, wants float64
+	waits       bool
+	class       qos.Class
 	// It weighs as much as peers hosts that have one each. With one host's part, a server could not even acknowledge a crowd.
 	peers int
 	// lent is what the last count took its loan for.
@@ -76,7 +76,7 @@ func (p *pool) answer(from netip.Addr, r request, send func(grant), now mono.Tim
 		return
 	}
 	b.heard, b.wants, b.waits, b.class = now, float64(r.Wants), r.Waits, r.Class
-	b.peers = max(1, int(r.Peers))
+	b.uses, b.peers = float64(r.Uses), max(1, int(r.Peers))
 	if r.Holds.Run == p.run && r.Holds.At > p.began && r.Holds.At <= now {
 		if b.lapsed.until < endOfLease(r.Holds.At) {
 			b.lapsed = term{}
@@ -143,34 +143,28 @@ func (p *pool) count(now mono.Time) {
 	p.fill(asking)
 }
 
-// fill gives each host what it wants or else its weight's worth, whichever is less.
+// fill gives each host its bonus, and what it wants or else its weight's worth, whichever is less.
 func (p *pool) fill(asking []*borrower) {
 	need := func(b *borrower) float64 { return b.wants / p.weight(b) }
 	slices.SortFunc(asking, func(a, b *borrower) int { return cmp.Compare(need(a), need(b)) })
-	var weight, claims float64
+	left, weight, used := (1-reserve)*p.size, 0.0, 0.0
 	for _, b := range asking {
-		weight += p.weight(b)
+		weight, used = weight+p.weight(b), used+b.uses
 	}
-	left := (1 - reserve) * p.size
-	p.level, p.bonus = math.Inf(1), 0
+	ahead := spread * max(0, left-used/fullUse)
+	p.level, p.bonus, left = math.Inf(1), ahead/float64(max(1, len(asking))), left-ahead
 	for _, b := range asking {
 		if need(b) >= left/weight {
 			p.level = left / weight
 			return
 		}
-		left, weight, claims = left-b.wants, weight-p.weight(b), claims+p.claim(b)
+		left, weight = left-b.wants, weight-p.weight(b)
 	}
-	p.bonus = spread * left / max(claims, 1)
 }
 
 func (p *pool) weight(b *borrower) float64 { return p.mix.Weight(b.class) * float64(b.peers) }
 
-// claim is a host's part in what nobody wants.
-func (p *pool) claim(b *borrower) float64 {
-	return min(b.wants, ramp*b.held) + p.share()/float64(p.dealers)
-}
-
 func (p *pool) due(b *borrower) float64 {
 	most := max(ramp*b.held, float64(b.peers)*p.size/float64(p.hosts))
-	return min(b.wants, p.level*p.weight(b), most) + p.bonus*p.claim(b)
+	return min(b.wants, p.level*p.weight(b), most) + p.bonus
 }
