@@ -144,6 +144,33 @@ func TestAnInteractiveFlowMeetsShortQueuesInACrowd(t *testing.T) {
 	})
 }
 
+// Their queues are as long whatever the crowd does. It used to get less than the one path that they leave.
+func TestACrowdWithAnInteractiveFlowDoesNotYieldToPlainTCP(t *testing.T) {
+	t.Parallel()
+	const rate, paths, runs = 100e6, 4, 4
+	var share float64 // a bout may come late, so only the mean is judged
+	for seed := range uint64(runs) {
+		s := newScene(t, 1+seed)
+		c := s.oneSite(sim.Link{Delay: 10 * ms, Rate: rate / paths, Queue: 20 * ms}, paths, 40)
+		setClasses(c.hub, []config.ClassRule{{Rule: config.Rule{Proto: config.ProtoUDP}, Class: qos.Interactive}})
+		s.AddFlow(c.hub, c.peers[0], 20*ms, 200)
+		for path := range paths - 1 {
+			s.AddTransfer(c.hub, c.peers[1], sim.TransferOptions{Route: sim.Route{Direct: true, Pinned: true, Link: path}})
+		}
+		s.run(second)
+		var all [][]*sim.Transfer
+		for _, h := range c.peers {
+			all = append(all, []*sim.Transfer{s.AddTransfer(c.hub, h, sim.TransferOptions{})})
+		}
+		s.run(4 * second)
+		_, sum := s.pulled(all, 4*second)
+		share += sum * 8 / 4 / rate / runs
+	}
+	if t.Logf("%.0f%%", 100*share); share < 0.4 {
+		t.Errorf("the crowd gets %.0f%% of the trunk", 100*share)
+	}
+}
+
 func TestAnInteractiveFloodTakesOnlyItsFifth(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		f, others := s.interactiveBesideACrowd(200 * time.Microsecond) // 48 Mbit/s

@@ -89,6 +89,8 @@ type budget struct {
 
 	// gentle says that interactive packets share the paths.
 	gentle bool
+	// That last seemed to help at soothed, and is given up until vain.
+	soothed, vain mono.Time
 	// emptyTrip is the trunk's round trip with no queue.
 	emptyTrip float64
 	// allowed is the most that rate has lately been.

@@ -56,7 +56,7 @@ func (t *Table[T]) Arrived(p *Peer[T], a Arrival, now mono.Time) wire.Grant {
 		queue := max(0, a.Late)
 		b.sample(queue, tr.roundTrip+queue, 0)
 	}
-	b.gentle = tr.interactive.lately(now)
+	b.soften(tr.interactive.lately(now), now)
 	b.step(in.count(now), tr.roundTrip, sendersPace, now)
 	grant := b.grant()
 	grant.Rate *= p.in.factor()

@@ -15,6 +15,8 @@ const (
 	gentleFor = 2 * time.Second
 	// These take the place of a budget's target, longest train and floorShare. Its first rate is gentleFirst of the usual.
 	gentleTarget, gentleTrain, gentleFloor, gentleFirst = 0.0015, 5 * datagram, 0.75, 0.5
+	// That has been in vain once the queue has been vainRatio times the target, or the rate under nearFloor times its floor, for vainLags. It then ends for vainFor.
+	vainRatio, nearFloor, vainLags, vainFor = 2.5, 1.1, 10, 10 * time.Second
 	// interactiveBurst is how far ahead of their share those may be.
 	interactiveBurst = 100 * time.Millisecond
 )
@@ -29,6 +31,19 @@ type interactive struct {
 func (i *interactive) lately(now mono.Time) bool {
 	age := i.seen.Age(now)
 	return age >= 0 && age < gentleFor
+}
+
+// soften is told whether there are interactive packets. To be gentle spares them nothing beside others' traffic, which keeps the queues long, and would yield the trunk to that.
+// So a budget whose queue stays long in spite of it begins again as a usual one, and has the bout that it has skipped.
+func (b *budget) soften(interactive bool, now mono.Time) {
+	yielded := b.base < max(nearFloor*gentleFloor*b.held, 2*leastShare*b.hosts)
+	if !b.gentle || b.state != steady || !b.isLimit(now) || !yielded && b.queue < vainRatio*(gentleTarget+b.late) {
+		b.soothed = now
+	} else if b.lags(b.soothed, now) > vainLags {
+		b.vain, b.found = now.Add(vainFor), 0
+		b.enter(starting, now)
+	}
+	b.gentle = interactive && now >= b.vain
 }
 
 // Admits reports whether an interactive packet may be sent to a peer. It may unless those have had their share, and a crowd waits for the rest. It needs no lock.

@@ -89,7 +89,7 @@ func (t *Table[T]) Next(now mono.Time) (turn Turn[T], ok bool) {
 
 func (t *trunk[T]) stepOut(now mono.Time) {
 	b := &t.out.budget
-	b.gentle = t.interactive.lately(now)
+	b.soften(t.interactive.lately(now), now)
 	b.step(t.out.count(now), t.roundTrip, ownTurns, now)
 	t.share.Store(int64(b.share))
 	t.train.Store(int64(b.train))
