@@ -111,5 +111,5 @@ c4aad198 also gave uploads a first window of 64 KiB, which by itself raised fram
 - **BBR on short queues, and CUBIC on deep ones,** miss 80%. BBR holds its rate at 20% loss, and a crowd with no tunnel seems to break it only by its first flights. In a deep queue a bout grows too slowly for its lag.
 - **Frames drop 3% in the simulation,** over half of it in the first 0.2 s, before any grant. On four real cores that other work kept busy, they dropped 5 to 12%.
 - **Several filers drop more than before,** as one's first bout draws the others into theirs. Clocks that are apart were not tried.
-- **A trunk with interactive packets has no first bout,** so it should yield to rivals much as before. That was not measured.
+- **A trunk with interactive packets has no first bout,** and [yielded everything](classes.md#beside-other-peoples-tcp). It now has one once it has yielded in vain.
 - Where the whole trunk loses over 10%, lanes fail over thousands of times in a phase, to no purpose.

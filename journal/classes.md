@@ -72,16 +72,37 @@ These are `simnight --artist --class bulk`, on two seeds. The wait is the 99th p
 
 ## Real daemons
 
-`lanelab night --sites 2 --rtt 20ms --hosts 304 --guests bulk` on a 32-vCPU VM, at 1c68add8. The artist's wait is the rise of its 99th percentile. The rush is timed for 4 s from its SYN, and gets 89 to 92 Mbit/s alone. Each cell has scenes and then frames.
+`lanelab night --sites 2 --rtt 20ms --hosts 304 --guests CLASS` on a VM of 32 vCPUs that ran nothing else, once each. The artist's wait is the rise of its 99th percentile. The rush is timed for 3 to 4 s from its SYN, and gets 89 to 92 Mbit/s alone. Each cell has scenes and then frames.
 
-| Classes | Stolen, % | Artist: lost, % | Wait, ms | Rush, Mbit/s | Trunk used, % | Times the limit |
+| Jobs' class, and build | Stolen, % | Artist: lost, % | Wait, ms | Its twin's wait | Rush, Mbit/s | Trunk used, % |
 |---|---|---|---|---|---|---|
-| None | 17–49 | 0.17; 24 | 23; 1,876 | 1; 1 | 96; 97 | 1.19; 1.22 |
-| Yes, the same seed | 0–1 | 0.06; 0.12 | 21; 34 | 43; 59 | 95; 81 | 1.23; 1.50 |
-| Yes, another seed | 45–62 | 0.14; 2.95 | 147; 232 | 18; 19 | 72; 67 | 1.48; 1.89 |
+| None, 1c68add8 | 17–49 | 0.17; 24 | 23; 1,876 | | 1; 1 | 96; 97 |
+| `bulk`, 1c68add8 | 0–1 | 0.06; 0.12 | 21; 34 | | 43; 59 | 95; 81 |
+| The same, another seed | 45–62 | 0.14; 2.95 | 147; 232 | | 18; 19 | 72; 67 |
+| `bulk`, with the rush on all lanes | 0 | 0.08; 0.29 | 21; 23 | 20; 20 | 109; 231 | 86; 78 |
+| The same, another seed | 0–1 | 0; 0.74 | 21; 22 | 19; 20 | 138; 279 | 87; 83 |
+| `normal`, where the rush is due 40 Mbit/s | 0 | 0.08; 0.19 | 20; 22 | 19; 20 | 47; 49 | 96; 87 |
 
-**The targets are missed:** 10 ms for the artist, and 75% for the rush, which got 47 and 64% in the one quiet run. The filer spent 25 to 35% more CPU. Nothing was traced.
 The 24% with no classes is probably the rule that made a stream of any UDP flow on a lossy lane, which gave it one host's share.
+
+- **The rush now gets more than it does alone.** The trunk is only 80 to 91% as full as with no classes, where 95% was the aim. These runs all have the artist too, whose gentleness costs 6 to 10 points in the simulation. Real daemons have not run the rush without it.
+- **The artist misses its 10 ms, and the cause is ours.** Its twin takes no tunnel, and waits as long: 20 ms, which is a full queue. The daemons and the lab's cores add only 0.4 to 3.4 ms. So a path is full for over 1% of the time. In the simulation that is a crowd's first flights, the budget's overshoots after them, and the paths that the rush presses on.
+- **Not built: a copy of each interactive packet by a second path.** `recent` has the form for it. It would cure a single full path, but not the opening, when all are.
+
+### Beside other people's TCP
+
+A gentle budget skipped its first bout, and nothing had measured that. Beside 8 CUBIC transfers it fell to the least rate, 13 Mbit/s of 400, and stayed: that rate is above its floor, so no bout began. These are `simnight --hosts 450 --mbit 50 --length 8s --rivals 8`, in times the limit, on one or two seeds.
+
+| | Scenes | Frames |
+|---|---|---|
+| No artist | 1.43 | 1.27 |
+| An artist | **8.39, with 65 jobs undone** | 2.91 |
+| Gentleness ends for 2 s, once the queue has been long for 0.5 s | 1.82–2.06 | 1.84–2.54 |
+| For 10 s, with a new start, after 10 lags | 1.87–1.92 | 2.14–2.23 |
+| **That, and also once it has been held at its floor** | 1.50–1.59 | 1.93–3.08 |
+
+- A fixed 0.4 s took the opening of late hosts' uploads for a rival. To stay ungentle after any bout that was won cost an artist its short queues on 1 seed of 8, with no rival.
+- **Uploads still yield too much,** which was not traced. Beside only 3 rivals the budget stays gentle, and leaves them their paths: 1.8 to 2.1.
 
 ## Outside a crowd
 

@@ -93,18 +93,29 @@ And in `simnight --cap 0.5 --length 4s --phases frames`, one or two seeds each, 
 
 ## Real daemons
 
-`lanelab night --sites 2 --rtt 20ms --hosts 304 --length 8s` on a VM of 32 vCPUs that ran nothing else, once each, on one seed. Each cell has scenes and then frames. A night with a cap also runs a fleet, and one without does not. No run has exceeded a cap.
+`lanelab night --sites 2 --rtt 20ms --hosts 304 --length 8s` on a VM of 32 vCPUs that ran nothing else. Each cell has scenes and then frames. A night with a cap also runs a fleet, and one without does not. No run has exceeded a cap.
 
-| Cap, of the trunk | Stolen, % | Times the trunk's limit | CPU-s a Gbit: filer | Render | Of the cap: third second, % | Fullest 5 s |
-|---|---|---|---|---|---|---|
-| None | 0 | 1.18; 1.22 | 2.0; 3.2 | 4.0; 7.4 | | |
-| Twice, before | 27–57 | 2.63; 1.86 | 4.8; 3.6 | 15.1; 13.3 | | |
-| Twice | 1–19 | 1.19; 1.23 | 2.3; 2.6 | 5.4; 7.4 | | |
-| Half, with a lighthouse killed in the scenes' third second, and before loans moved slowly | 0 | 2.50; 2.51 | 2.7; 3.4 | 5.8; 11.5 | 72; 98 | 96; 96 |
+| Cap, of the trunk | Runs | Stolen, % | Times the trunk's limit | CPU-s a Gbit: filer | Render |
+|---|---|---|---|---|---|
+| Twice, before these changes | 1 | 27–57 | 2.63; 1.86 | 4.8; 3.6 | 15.1; 13.3 |
+| None | 3 | 0–2 | 1.16–1.22; 1.16–1.22 | 1.8–2.0; 2.7–3.2 | 3.5–3.9; 6.8–7.2 |
+| Twice, in turn with that | 3 | 0–2 | 1.16–1.24; 1.21–1.23 | 2.0–2.1; 2.4–2.5 | 4.7–5.0; 6.5–7.2 |
+
+So a cap that is not reached no longer costs time, nor CPU in frames. **In scenes it and the fleet cost the render hosts 27 to 35%.** A filer's headroom had taken the whole pool, so the leases of its site's other hosts were too small for a burst of acknowledgements. What is spread ahead of need now goes by what is used, and not by what is asked for.
+On 64 hosts and four busy cores, against a fleet with no cap, two seeds then cost them 13% more and 3% less.
+
+Under a cap of half, with a lighthouse killed 2 s into the scenes and back after 1 s, once each:
+
+| Build | Times the limit, where the cap allows 2 | Of the cap: third second, % | Fifth | Fullest 5 s | Jobs that stalled, of 300 |
+|---|---|---|---|---|---|
+| Trains, weights and the ramp | 2.50; 2.51 | 72; 98 | 58; 95 | 96; 96 | 17; 12 |
+| Loans that move slowly, and turns that shrink so that a round takes 0.25 s | 2.45; 2.45 | 76; 97 | 94; 96 | 92; 95 | 2; 0 |
+
+The scenes' third second is the one after the kill. Frames still resend 16% there, and cost the render hosts 11.6 CPU-s a Gbit, as they last twice as long.
 
 ### Beside e3a2b90a
 
-One real fleet had a lighthouse, a capped host, a receiver and a bystander on that release. Every transfer arrived whole. What new hosts sent to old ones was capped. `fleet status` named the old sender and the old lighthouse as `not_applied`, and neither of the others, whom the cap does not concern. The old lighthouse was left out of the dealers.
+One real fleet had a lighthouse, a capped host, a receiver and a bystander on that release. Every transfer arrived whole. What new hosts sent to old ones was capped. `fleet status` named the old sender and the old lighthouse as `not_applied`, and neither of the others, whom the cap does not concern. The old lighthouse was left out of the dealers, and with both lighthouses rolled back a restarted host had its own share. Classes and a boost changed none of that, and each old host was named for skipping the settings.
 An old host counts toward the shares and lends nothing. So the new one of two had half of the cap, as for a host that is switched off.
 
 ## Not built
