@@ -27,6 +27,8 @@ func ListRules(ports []uint16) (rules uplink.Rules, err error) {
 	if err != nil && !errors.Is(err, unix.EOPNOTSUPP) { // a kernel with no policy routing
 		return rules, fmt.Errorf("list the routing rules: %w", err)
 	}
+	rules.AnyPort = !slices.ContainsFunc(list, func(r netlink.Rule) bool { return r.Dport != nil })
+	rules.AnySource = !slices.ContainsFunc(list, func(r netlink.Rule) bool { return r.Src != nil })
 	if rules.Refusals, err = listRefusals(); err != nil {
 		return rules, fmt.Errorf("list the IPv6 routes that refuse: %w", err)
 	}

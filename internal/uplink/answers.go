@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxRemembered bounds each table of the kernel's answers. A peer takes two, and as many for each other port that it sends from.
+	// maxRemembered bounds each table of the kernel's answers. A peer takes one, or two under rules for sources. Under rules for ports, so does each that it sends from.
 	maxRemembered = 1 << 18
 	// A check repeats one look-up of each group, and then maxChecked that take turns. So does each group beyond maxGroups.
 	maxGroups, maxChecked = 1 << 11, 1 << 7
@@ -62,21 +62,33 @@ func (s *Set) Foresee(from underlay.Path) {
 	}
 }
 
+// ask spares the kernel what the rules show that it would answer alike.
 func (s *Set) ask(q Query) Route {
+	if s.rules.AnySource && q.Source.Is4() && q == (Query{To: q.To, Source: q.Source}) {
+		if chosen := s.ask(Query{To: q.To}); chosen.Source == q.Source && len(chosen.Links) == 1 && !chosen.Local {
+			return chosen
+		}
+	}
+	key := q
+	if s.rules.AnyPort && !q.Trial {
+		key.To = anyPort(q.To)
+	}
 	s.answers.mu.Lock()
-	g := s.answers.byQuery[q]
+	g := s.answers.byQuery[key]
 	s.answers.mu.Unlock()
 	if g == nil {
-		g = s.answers.add(q, s.router.LookUp(q))
+		g = s.answers.add(key, q, s.router.LookUp(q))
 	}
 	return g.route
 }
 
+func anyPort(to netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(to.Addr(), 0) }
+
 // add returns the first answer to q, if another goroutine has just brought one.
-func (a *answers) add(q Query, route Route) *group {
+func (a *answers) add(key, q Query, route Route) *group {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return remember(a.byQuery, q, func() *group { return a.record(q, route) })
+	return remember(a.byQuery, key, func() *group { return a.record(q, route) })
 }
 
 func (a *answers) record(q Query, route Route) *group {

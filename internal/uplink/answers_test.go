@@ -100,3 +100,28 @@ func TestWhatIsForeseenIsNotAskedAgain(t *testing.T) {
 		t.Errorf("the answer is forbidden, or took %d look-ups", router.lookUps)
 	}
 }
+
+// ruled is a counting table with rules of its own.
+type ruled struct {
+	counting
+	rules Rules
+}
+
+func (r *ruled) Rules() Rules { return r.rules }
+
+func TestAPeerIsLookedUpOnceUnlessRulesTellItsPortsOrOurSourceApart(t *testing.T) {
+	const ports = 4
+	for want, rules := range map[int]Rules{1: {AnyPort: true, AnySource: true}, 2: {AnyPort: true}, ports: {AnySource: true}, 2 * ports: {}} {
+		router := &ruled{counting{table: table{{"0.0.0.0/0", "eth0", 0}}}, rules}
+		s := New(server()[:2], router, &config.Config{}, addr("0.0.0.0"))
+		router.lookUps = 0
+		for port := range uint16(ports) {
+			if routes := s.Routes(netip.AddrPortFrom(addr("172.16.0.1"), 4242+port)); len(routes) != 1 || routes[0].Addr.Port() != 4242+port {
+				t.Errorf("with %+v the routes are %v", rules, routes)
+			}
+		}
+		if router.lookUps != want {
+			t.Errorf("with %+v there were %d look-ups, want %d", rules, router.lookUps, want)
+		}
+	}
+}

@@ -55,6 +55,9 @@ type egresses struct {
 // egress may be called from any goroutine.
 func (s *Set) egress(source netip.Addr, to netip.AddrPort) egress {
 	all, key := &s.egresses, ends{source, to}
+	if s.rules.AnyPort && s.rules.Marks == nil { // netfilter may mark by port
+		key.to = anyPort(to)
+	}
 	all.mu.Lock()
 	known, last := all.known[key], all.last
 	all.mu.Unlock()

@@ -15,6 +15,8 @@ type Rules struct {
 	PoolPorts []uint16
 	// PoolEnds is the pool's lowest and highest ports. Their trials stand for all.
 	PoolEnds []uint16
+	// AnyPort says that no rule names a destination port, and AnySource that none names a source address.
+	AnyPort, AnySource bool
 	// Refusals has the metrics of the IPv6 routes that refuse. A look-up by one link passes over them, where IPv4's stops.
 	Refusals map[Destination][]int64
 	// Hidden has the routes of IPv4's main table that such a look-up therefore never reaches. They matter only to a link with a source rule.
