@@ -153,7 +153,7 @@ func (z *zone) up(peer *pki.Peer, now mono.Time) {
 	}
 	z.setAddrs(r, addrs)
 	r.fingerprint, r.notBefore, r.notAfter = peer.Fingerprint, peer.Cert.NotBefore().Unix(), peer.Cert.NotAfter().Unix()
-	r.peer, r.certPEM, r.place, r.recalled, r.presence = peer, []byte(pki.EncodeCerts(peer.Cert)), nil, false, answering
+	r.peer, r.certPEM, r.place, r.recalled, r.presence = peer, peer.PEM(), nil, false, answering
 	for _, other := range z.rivalsFor(name) {
 		if other.presence == awaited {
 			other.presence = gone

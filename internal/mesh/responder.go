@@ -148,12 +148,15 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 			params.Offer = offer.Append(nil)
 		}
 	}
-	host, entropy := r.Self.Handshakes, r.Self.Entropy
+	host, entropy, keepsNames := r.Self.Handshakes, r.Self.Entropy, r.Self.Config.Lighthouse.AmLighthouse
 	r.gate.Stranger(source, func() func(mono.Time) {
 		res, reply, err := host.Answer(hello, params, entropy)
 		var agreed *agreement
 		if err == nil {
 			agreed = agree(r.Plane, res)
+		}
+		if err == nil && keepsNames {
+			res.Peer.PEM() // which spares the control goroutine that
 		}
 		return func(now mono.Time) {
 			if r.queued[from.Addr] == a {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
@@ -33,6 +34,15 @@ type Peer struct {
 
 	cached *cert.CachedCertificate
 	twin   string // the fingerprint of a P-256 signature's other form, if cached lacks it
+
+	encoded sync.Once
+	pem     []byte
+}
+
+// PEM returns the certificate, which the caller must not change. The first call takes some 20 µs.
+func (p *Peer) PEM() []byte {
+	p.encoded.Do(func() { p.pem = []byte(EncodeCerts(p.Cert)) })
+	return p.pem
 }
 
 // NewPool gathers authorities, of which at least one must be valid at now.
