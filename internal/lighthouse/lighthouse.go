@@ -7,6 +7,7 @@ package lighthouse
 import (
 	"cmp"
 	"fmt"
+	"hash/maphash"
 	"net/netip"
 	"slices"
 	"sync"
@@ -53,8 +54,8 @@ type Send struct {
 // Stats counts messages by their wire.MetaType, with unknown types at 0.
 type Stats struct {
 	Received, Sent [wire.MetaUpdateAck + 1]uint64
-	// HandlerQueries is how many of those received never came to Handle.
-	HandlerQueries uint64
+	// ByHandlers is how many of those received never came to Handle.
+	ByHandlers uint64
 	// Tunnels and Hints are the sizes of the two tables, in overlay addresses.
 	Tunnels, Hints int
 }
@@ -67,6 +68,7 @@ type Discovery struct {
 
 	// served is held to change tunnels or any of its entries, since QueryHandlers read them.
 	served    sync.RWMutex
+	seed      maphash.Seed // of digest
 	tunnels   tunnelTable
 	displaced claim.Displaced[*tunnel]
 	hints     hintTable
@@ -82,7 +84,7 @@ type Discovery struct {
 	punches, responds, expected delayQueue
 
 	stats   Stats
-	handled struct{ queries, replies, punches atomic.Uint64 }
+	handled struct{ queries, updates, replies, punches atomic.Uint64 }
 	handler *QueryHandler
 }
 
@@ -98,6 +100,9 @@ func New(now mono.Time, cfg *config.Config, id *pki.Identity, port uint16, overf
 
 // Reload applies a new configuration and identity, and makes an update due.
 func (d *Discovery) Reload(now mono.Time, cfg *config.Config, id *pki.Identity) {
+	d.served.Lock()
+	d.seed = maphash.MakeSeed()
+	d.served.Unlock()
 	d.cfg, d.id, d.nextUpdate = cfg, id, now
 	d.static = make(map[netip.Addr][]config.HostPort, len(cfg.StaticHosts))
 	for _, host := range cfg.StaticHosts {
@@ -123,7 +128,7 @@ func (d *Discovery) Handle(now mono.Time, from *pki.Peer, payload []byte) (Outpu
 	case wire.MetaQuery:
 		d.answer(&out, now, from, m)
 	case wire.MetaUpdate:
-		err = d.record(&out, from, m)
+		err = d.record(&out, from, m, payload)
 	case wire.MetaReply, wire.MetaPunch:
 		err = d.learn(&out, now, from, m)
 	case wire.MetaUpdateAck:
@@ -191,8 +196,11 @@ func (d *Discovery) IsLighthouse(host netip.Addr) bool {
 // Stats returns the counters.
 func (d *Discovery) Stats() Stats {
 	s := d.stats
-	s.HandlerQueries = d.handled.queries.Load()
-	s.Received[wire.MetaQuery] += s.HandlerQueries
+	queries, updates := d.handled.queries.Load(), d.handled.updates.Load()
+	s.ByHandlers = queries + updates
+	s.Received[wire.MetaQuery] += queries
+	s.Received[wire.MetaUpdate] += updates
+	s.Sent[wire.MetaUpdateAck] += updates
 	s.Sent[wire.MetaReply], s.Sent[wire.MetaPunch] = d.handled.replies.Load(), d.handled.punches.Load()
 	s.Tunnels, s.Hints = len(d.tunnels), len(d.hints.byHost)
 	return s

@@ -2,6 +2,7 @@ package lighthouse
 
 import (
 	"fmt"
+	"hash/maphash"
 	"net/netip"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// QueryHandler answers queries from a Discovery's table. Each thread may have one, and
+// QueryHandler answers queries, and updates that say nothing new, from a Discovery's table. Each thread may have one, and
 // use it while the Discovery's owner goes on.
 type QueryHandler struct {
 	d *Discovery
@@ -27,7 +28,7 @@ func (d *Discovery) NewQueryHandler() *QueryHandler { return &QueryHandler{d: d}
 // say with each message to send, which is valid only during the call. It returns
 // false, having done nothing, for anything that Discovery.Handle must see.
 func (c *QueryHandler) Answer(from netip.Addr, payload []byte, send func(to netip.Addr, message []byte), now mono.Time) bool {
-	if c.parsed.Parse(payload) != nil || c.parsed.Type != wire.MetaQuery {
+	if c.parsed.Parse(payload) != nil || c.parsed.Type != wire.MetaQuery && c.parsed.Type != wire.MetaUpdate {
 		return false
 	}
 	c.d.served.RLock()
@@ -36,9 +37,35 @@ func (c *QueryHandler) Answer(from netip.Addr, payload []byte, send func(to neti
 	if asker == nil || asker.peer.Addrs[0] != from {
 		return false
 	}
+	if c.parsed.Type == wire.MetaUpdate {
+		return c.acknowledgeRepeat(asker, payload, send)
+	}
 	c.d.handled.queries.Add(1)
 	c.answer(asker.peer, &c.parsed, send, now)
 	return true
+}
+
+// acknowledgeRepeat reports whether an update is the same as the last. A fleet that started together sends all of its own at once.
+func (c *QueryHandler) acknowledgeRepeat(t *tunnel, payload []byte, send func(netip.Addr, []byte)) bool {
+	if t.lastUpdate.Load() != c.d.digest(payload) {
+		t.lastUpdate.Store(0) // or a return to the last could overtake this one
+		return false
+	}
+	c.d.handled.updates.Add(1)
+	c.message = acknowledgement(&c.parsed).Append(c.message[:0])
+	send(t.peer.Addrs[0], c.message)
+	return true
+}
+
+// digest is never 0. It changes at a reload, which may change what an update means.
+func (d *Discovery) digest(update []byte) uint64 { return maphash.Bytes(d.seed, update) | 1 }
+
+func acknowledgement(update *wire.Meta) *wire.Meta {
+	ack := wire.Meta{Type: wire.MetaUpdateAck, Form: update.Form}
+	if ack.Form == wire.OldForm {
+		ack.Host = update.Host
+	}
+	return &ack
 }
 
 // answer tells the asker where the host sought is, and that host where the asker
@@ -90,7 +117,7 @@ func addrKnownTo(host, other *pki.Peer) netip.Addr {
 }
 
 // record takes a host's update, which can describe only the host that sent it.
-func (d *Discovery) record(out *Output, from *pki.Peer, update *wire.Meta) error {
+func (d *Discovery) record(out *Output, from *pki.Peer, update *wire.Meta, payload []byte) error {
 	t := d.tunnelOf(from)
 	if !d.cfg.Lighthouse.AmLighthouse || t == nil {
 		return nil
@@ -101,12 +128,8 @@ func (d *Discovery) record(out *Output, from *pki.Peer, update *wire.Meta) error
 	d.served.Lock()
 	t.reported = d.appendUsable(t.reported[:0], from.Addrs[0], update)
 	t.relays, t.updated = slices.Clone(update.Relays), true
+	t.lastUpdate.Store(d.digest(payload))
 	d.served.Unlock()
-
-	ack := wire.Meta{Type: wire.MetaUpdateAck, Form: update.Form}
-	if ack.Form == wire.OldForm {
-		ack.Host = update.Host
-	}
-	d.send(out, from.Addrs[0], &ack)
+	d.send(out, from.Addrs[0], acknowledgement(update))
 	return nil
 }

@@ -50,3 +50,27 @@ func TestHandlersAnswerOnlyQueriesWhileTheTableChanges(t *testing.T) {
 	threads.Wait()
 	expect(t, "queries counted", server.Stats().Received[wire.MetaQuery], "2100")
 }
+
+func TestHandlerAcknowledgesOnlyAnUpdateThatChangesNothing(t *testing.T) {
+	server, client := newNode(t, 1, 2, serverYAML), newNode(t, 3, 2, clientYAML)
+	connect(t, client, server, "192.0.2.3:4242")
+	handler := server.NewQueryHandler()
+	settles := func(update Output) bool {
+		var sent wire.Meta
+		took := handler.Answer(client.peer.Addrs[0], update.Sends[0].Payload, func(_ netip.Addr, b []byte) { _ = sent.Parse(b) }, t0)
+		if took != (sent.Type == wire.MetaUpdateAck) {
+			t.Errorf("the handler took it: %t, and sent %+v", took, sent)
+		}
+		return took
+	}
+	same, other := client.UpdateWith(nil), client.UpdateWith([]netip.AddrPort{port("198.51.100.3:1")})
+	if !settles(same) || settles(other) || settles(same) {
+		t.Error("a repeat must be settled, but neither a change nor what follows one that has yet to be recorded")
+	}
+	if deliver(t, other, client, server); !settles(other) {
+		t.Error("the new update's repeat was not settled")
+	}
+	if server.Reload(t0, server.cfg, server.id); settles(other) {
+		t.Error("an update was settled after a reload, which may have changed the allow list")
+	}
+}

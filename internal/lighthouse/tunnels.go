@@ -3,6 +3,7 @@ package lighthouse
 import (
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"github.com/slackhq/nebula/cert"
 
@@ -21,6 +22,8 @@ type tunnel struct {
 	reported []netip.AddrPort
 	relays   []netip.Addr
 	updated  bool
+	// lastUpdate is its digest, or 0 if the next must be recorded.
+	lastUpdate atomic.Uint64
 
 	// repeats is how many more times this lighthouse is sent our first update, unless it acknowledges one.
 	repeats int
@@ -81,6 +84,7 @@ func (d *Discovery) TunnelUp(now mono.Time, peer *pki.Peer, ownVersion cert.Vers
 		d.unlist(now, t)
 	}
 	t.peer, t.ownVersion = peer, ownVersion
+	t.lastUpdate.Store(0)
 	t.see(remote)
 	for _, addr := range peer.Addrs {
 		d.displaced.Take(d.tunnels, addr, t)

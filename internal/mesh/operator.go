@@ -178,7 +178,7 @@ func (m *Mesh) Stats() Stats {
 	}}
 	s.Counters.LighthouseRx, s.Counters.LighthouseTx = found.Received, found.Sent
 	// Lighthouse messages are counted where they are made, since a QueryHandler's never pass through here.
-	s.Counters.Rx.Lighthouse += found.HandlerQueries
+	s.Counters.Rx.Lighthouse += found.ByHandlers
 	for _, sent := range found.Sent {
 		s.Counters.Tx.Lighthouse += sent
 	}
