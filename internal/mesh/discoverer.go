@@ -32,6 +32,25 @@ type discoverer struct {
 	resolve     func(name string)
 	// nextOpening is when askToOpen may begin another.
 	nextOpening mono.Time
+	lastSent    lastSent
+}
+
+// lastSent is the messages that have left at one instant, for a lighthouse that kept this host waiting.
+// The host repeats its queries meanwhile. All would leave with the tunnel, and each draw a reply, a notice and its punches.
+type lastSent struct {
+	on       wire.Index
+	at       mono.Time
+	payloads map[string]bool
+}
+
+// add reports whether a message is new among them.
+func (s *lastSent) add(t *hostmap.Tunnel, payload []byte, now mono.Time) bool {
+	if s.on != t.LocalIndex() || s.at != now {
+		*s = lastSent{t.LocalIndex(), now, map[string]bool{}}
+	}
+	repeat := s.payloads[string(payload)]
+	s.payloads[string(payload)] = true
+	return !repeat
 }
 
 func (d *discoverer) query(host netip.Addr, now mono.Time) { d.apply(d.discovery.Query(host), now) }
@@ -135,7 +154,7 @@ func (d *discoverer) punch(remote netip.AddrPort, now mono.Time) {
 // send delivers a message to a lighthouse, after a handshake if need be.
 func (d *discoverer) send(m lighthouse.Send, now mono.Time) {
 	d.dialer.ReachOrRetry(m.To, dial.ForControl, func(t *hostmap.Tunnel, now mono.Time) {
-		if t != nil {
+		if t != nil && (t.Retried == 0 || d.lastSent.add(t, m.Payload, now)) {
 			t.Send(wire.TypeLighthouse, 0, m.Payload, now)
 			d.lanes.Requested(t.Tunnel, now)
 		}

@@ -411,6 +411,7 @@ func (l *liveness) probe(t *hostmap.Tunnel, now mono.Time) {
 		l.rendezvous.Call(t.Peer.Addr, wire.NeedTunnel, now)
 	}
 	switch {
+	case p.symptom == hostmap.GotRecvError && l.dialer.KeptWaiting(t.Peer.Addr): // a restarted hub would only refuse another
 	case l.nebulaPaths.Monitors(t) && p.symptom != hostmap.GotRecvError: // which paces its own tests
 		t.Controller().Check(t, now)
 	case !t.Quirks().SinglePath && p.symptom == hostmap.Unreachable && p.tests%2 == 0:

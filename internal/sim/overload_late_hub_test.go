@@ -125,3 +125,36 @@ func TestLateReportsDoNotBreedMore(t *testing.T) {
 		s.want(rate < 2*peers, "%d control datagrams a second", rate)
 	})
 }
+
+func TestCallerSendsNoTestsOrCopiesWhileARestartedHubKeepsItWaiting(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		hub, caller := s.AddHost("hub"), s.AddHost("caller")
+		caller.Knows(hub)
+		s.startAll()
+		s.greet(caller, hub)
+		hub.JobTime = 4 * second
+		hub.Start()
+		flow := s.AddFlow(caller, hub, 100*ms, 100)
+		s.run(second)
+		heard := s.heard(hub)
+		s.run(2500 * ms)
+		s.want(heard[wire.TypeTest] == 0 && heard[wire.TypeHandshake] <= 3, "the hub was sent %d tests and %d handshakes", heard[wire.TypeTest], heard[wire.TypeHandshake])
+		s.run(500 * ms)
+		s.resume(2*second, []*sim.Flow{flow})
+	})
+}
+
+func TestQueriesThatWaitedForALighthouseLeaveOnce(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		beacon, a, b := s.AddHost("lighthouse"), s.AddHost("a"), s.AddHost("b")
+		a.UseLighthouse(beacon)
+		b.UseLighthouse(beacon)
+		beacon.JobTime = 4 * second
+		s.startAll()
+		s.AddFlow(a, b, second, 100)
+		s.run(beacon.JobTime - 100*ms)
+		heard := s.heard(beacon)
+		s.run(120 * ms)
+		s.want(heard[wire.TypeLighthouse] == 3, "two updates and a query took %d messages", heard[wire.TypeLighthouse])
+	})
+}

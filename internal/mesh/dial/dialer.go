@@ -424,7 +424,15 @@ func (d *Dialer) UnknownIndex(index wire.Index, from plane.Path, now mono.Time) 
 
 // Retransmit repeats the message 1 that is being sent to a host, if one is, toward a sign of life.
 func (d *Dialer) Retransmit(addr netip.Addr, to plane.Path, now mono.Time) {
-	d.retransmit(d.sending(addr), to, now)
+	if !d.KeptWaiting(addr) {
+		d.retransmit(d.sending(addr), to, now)
+	}
+}
+
+// KeptWaiting reports whether a host has said "later" to the dial that is under way.
+func (d *Dialer) KeptWaiting(addr netip.Addr) bool {
+	dl := d.sending(addr)
+	return dl != nil && dl.retry.queued
 }
 
 func (d *Dialer) retransmit(dl *Dial, to plane.Path, now mono.Time) {
