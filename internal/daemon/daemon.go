@@ -220,7 +220,9 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 				live := readRuntime("/gc/heap/live:bytes")
 				fitCollector(live)
 				if trim.due(readRuntime("/gc/heap/allocs:bytes"), live) {
-					p.plane.ReleaseKeys()
+					if trim.burst {
+						p.plane.ReleaseKeys()
+					}
 					go debug.FreeOSMemory() // which an upgrade must not wait for
 				}
 			case <-ctx.Done():

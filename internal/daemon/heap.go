@@ -16,6 +16,9 @@ type trimmer struct {
 	// allocated is the process's total at the last period, and trimmed at the last trim.
 	allocated, trimmed uint64
 	calm               int
+	// burst says that the last trim followed more garbage than half the live heap. Only then are the keys in use scattered
+	// enough to be expanded anew. That makes garbage itself, so at every trim it would cause the next.
+	burst bool
 }
 
 // due takes the bytes that the process has ever allocated, and those that are live, once in each sweep period.
@@ -27,7 +30,7 @@ func (t *trimmer) due(allocated, live uint64) bool {
 	if t.calm < calmPeriods || allocated-t.trimmed < max(minGarbage, live/garbageParts) {
 		return false
 	}
-	t.trimmed = allocated
+	t.burst, t.trimmed = allocated-t.trimmed > live/2, allocated
 	return true
 }
 

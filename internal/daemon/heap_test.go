@@ -32,6 +32,23 @@ func TestHeapIsTrimmedWhenCalmAndWorthIt(t *testing.T) {
 	}
 }
 
+func TestKeysThatATrimHasReleasedDoNotCauseTrimsForEver(t *testing.T) {
+	const live, keys = 200 << 20, 45 << 20
+	var trim trimmer
+	total, trims := uint64(3*live), 0
+	for range 100 {
+		if !trim.due(total, live) {
+			continue
+		}
+		if trims++; trim.burst {
+			total += keys
+		}
+	}
+	if trims != 2 {
+		t.Errorf("%d trims, want one for the burst and one for the keys", trims)
+	}
+}
+
 func TestALargeHeapKeepsLessRoomForGarbage(t *testing.T) {
 	for megabytes, want := range map[uint64]int{0: 200, 4: 50, 200: 50, 512: 50, 1024: 25, 8192: 20} {
 		if got := gcPercentFor(megabytes << 20); got != want {
