@@ -27,6 +27,7 @@ type backend struct {
 	version  string
 	started  mono.Time
 	meter    meter
+	chosen   chosenMeter
 	// snapshotting lets one request at a time ask the kernel, since each that waits there takes a thread.
 	snapshotting sync.Mutex
 }
@@ -51,16 +52,9 @@ func (b *backend) Status(ctx context.Context, q api.Query) (*api.Status, error) 
 		}
 		return status, err
 	}
-	status, err := b.snapshot(ctx)
+	status, err := b.meteredSnapshot(ctx, q.Peer)
 	if err != nil {
 		return nil, err
-	}
-	if !b.meter.rate(status.Peers, mono.Now()) {
-		time.Sleep(shortestRate)
-		if status, err = b.snapshot(ctx); err != nil {
-			return nil, err
-		}
-		b.meter.rate(status.Peers, mono.Now())
 	}
 	if q.Peer != "" {
 		if status.Peers, err = match(status, q.Peer); err != nil {
@@ -71,6 +65,29 @@ func (b *backend) Status(ctx context.Context, q api.Query) (*api.Status, error) 
 		b.addSample(status, seen, q.Peer != "")
 	}
 	return status, nil
+}
+
+// meteredSnapshot is a status with all rates. Asked about one peer, a hub leaves the others unread, and so out of its health.
+func (b *backend) meteredSnapshot(ctx context.Context, peer string) (*api.Status, error) {
+	wanted, rates := everyPeer, &b.meter
+	if peer != "" && b.parts.plane.Stats().Peers > manyPeers {
+		called := calledBy(peer)
+		wanted, rates = func(c *pki.Peer) bool { return called(c) || b.isLighthouse(c) }, b.chosen.meterOf(peer)
+	}
+	status, err := b.snapshotOf(ctx, wanted)
+	if err == nil && !rates.rate(status.Peers, mono.Now()) {
+		time.Sleep(shortestRate)
+		if status, err = b.snapshotOf(ctx, wanted); err == nil {
+			rates.rate(status.Peers, mono.Now())
+		}
+	}
+	return status, err
+}
+
+// calledBy returns the test for the peers that an address or a name may stand for.
+func calledBy(peer string) func(*pki.Peer) bool {
+	addr, _ := netip.ParseAddr(peer) // or else it is a name
+	return func(c *pki.Peer) bool { return slices.Contains(c.Addrs, addr) || strings.EqualFold(c.Name, peer) }
 }
 
 var errNoPeerNamed = errors.New("no tunnel to a peer")
@@ -98,8 +115,7 @@ func match(s *api.Status, peer string) ([]api.Peer, error) {
 
 // resolve finds the one peer that an address or a name stands for.
 func (b *backend) resolve(ctx context.Context, peer string) (api.Peer, error) {
-	addr, _ := netip.ParseAddr(peer) // or else it is a name
-	status, err := b.snapshotOf(ctx, func(c *pki.Peer) bool { return slices.Contains(c.Addrs, addr) || strings.EqualFold(c.Name, peer) })
+	status, err := b.snapshotOf(ctx, calledBy(peer))
 	if err != nil {
 		return api.Peer{}, err
 	}

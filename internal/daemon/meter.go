@@ -22,6 +22,22 @@ type meter struct {
 	older, newer reading
 }
 
+// chosenMeter is a meter for the peer that was last asked about alone, whose readings lack all the others.
+type chosenMeter struct {
+	mu    sync.Mutex
+	peer  string
+	meter *meter
+}
+
+func (c *chosenMeter) meterOf(peer string) *meter {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.peer != peer {
+		c.peer, c.meter = peer, new(meter)
+	}
+	return c.meter
+}
+
 type reading struct {
 	at    mono.Time
 	bytes map[uint32]api.Traffic // by local index, since a new tunnel counts from zero

@@ -23,12 +23,18 @@ import (
 	"laneway/internal/wire"
 )
 
-// peersPerTurn is how many peers the control goroutine describes before it serves anything else.
-const peersPerTurn = 256
+const (
+	// peersPerTurn is how many peers the control goroutine describes before it serves anything else.
+	peersPerTurn = 256
+	// To describe more than manyPeers takes long enough to notice.
+	manyPeers = 1024
+)
+
+func everyPeer(*pki.Peer) bool { return true }
 
 // snapshot is the whole status, but for the rates of Nebula peers.
 func (b *backend) snapshot(ctx context.Context) (*api.Status, error) {
-	return b.snapshotOf(ctx, func(*pki.Peer) bool { return true })
+	return b.snapshotOf(ctx, everyPeer)
 }
 
 // isLighthouse picks the peers that the host's own description needs.
