@@ -59,6 +59,14 @@ func (d *Discovery) UpdateSoon(now mono.Time) {
 	d.nextUpdate = min(d.nextUpdate, max(now, d.updated.Add(time.Second)))
 }
 
+// Scatter moves the next regular update to a share of the interval from now. It is for a host that a lighthouse has kept waiting:
+// a crowd that started together would otherwise send all its updates together, in every interval.
+func (d *Discovery) Scatter(share float64, now mono.Time) {
+	if interval := d.cfg.Lighthouse.Interval; d.nextUpdate == d.updated.Add(interval) {
+		d.nextUpdate = now.Add(time.Duration(share * float64(interval)))
+	}
+}
+
 // UpdateWith sends every lighthouse an update now, with some more addresses. They come first, as Nebula keeps only ten.
 func (d *Discovery) UpdateWith(more []netip.AddrPort) (out Output) {
 	for _, lighthouse := range d.cfg.Lighthouse.Hosts {

@@ -25,6 +25,7 @@ package mesh
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -121,6 +122,9 @@ func (m *Mesh) promoted(t, old *hostmap.Tunnel, now mono.Time) {
 	m.liveness.adopt(t, now)
 	out := m.discovery.TunnelUp(now, t.Cert, t.Own.Cert.Version(), udpAddr(t))
 	m.discovery.SetLaneway(t.Cert, t.Laneway())
+	if t.Retried > 0 && m.discovery.IsLighthouse(t.Peer.Addr) {
+		m.discovery.Scatter(float64(t.LocalIndex())/math.MaxUint32, now) // an index is random
+	}
 	m.dialer.Satisfy(t, now)
 	m.discoverer.apply(out, now)
 	if old != nil {

@@ -158,3 +158,22 @@ func TestQueriesThatWaitedForALighthouseLeaveOnce(t *testing.T) {
 		s.want(heard[wire.TypeLighthouse] == 3, "two updates and a query took %d messages", heard[wire.TypeLighthouse])
 	})
 }
+
+func TestCrowdThatStartedTogetherSpreadsItsUpdates(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		const peers = 400
+		beacon := s.AddHost("lighthouse")
+		for i := range peers {
+			s.AddHost(fmt.Sprint("h", i)).UseLighthouse(beacon)
+		}
+		s.startAll()
+		s.run(5*second + 500*ms)
+		most, all := 0, 0
+		for range 10 {
+			heard := s.heard(beacon)
+			s.run(second)
+			most, all = max(most, heard[wire.TypeLighthouse]), all+heard[wire.TypeLighthouse]
+		}
+		s.want(all == peers && most < peers/3, "%d updates came in one interval, and %d of them in one second", all, most)
+	})
+}
