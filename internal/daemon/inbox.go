@@ -5,8 +5,10 @@ import (
 	"hash/maphash"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"laneway/internal/bound"
+	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/uplink"
 )
@@ -50,6 +52,9 @@ const (
 	// needed, to be answered there. copyBuckets is so many that different messages seldom count as copies.
 	copyShare   = 4
 	copyBuckets = 16384
+	// While the control goroutine is behind, it is told of each unknown index once in refusalGap. indexBuckets remember which.
+	refusalGap   = mono.Time(time.Second)
+	indexBuckets = 1 << 16
 	// With so many of a kind waiting, the control goroutine is about to be behind.
 	rush = 256
 )
@@ -72,6 +77,7 @@ type inbox struct {
 	waiting [sourceBuckets]atomic.Int32 // handshakes, by source
 	copies  [copyBuckets]atomic.Int32   // handshakes, by their bytes
 	live    [sourceBuckets]atomic.Int32 // authentic events, by tunnel
+	unknown [indexBuckets]atomic.Uint32 // the last index, plus the number of its refusalGap
 }
 
 func newInbox() *inbox {
@@ -120,9 +126,23 @@ func (in *inbox) post(e plane.Event) bool {
 	case e.Kind == plane.EventHandshake && e.Header.Counter == 1:
 		return in.enqueue(in.unroutedCalls, e)
 	case e.Kind == plane.EventUnknownIndex:
-		return in.enqueue(in.unroutedHints, e)
+		return in.postUnknown(e, mono.Now())
 	}
 	return in.deliver(e)
+}
+
+// postUnknown leaves out repeats. After a hub's crash, the peers that have yet to be told search, and
+// each sends dozens of probes. Those would take the places of the other peers' first datagrams.
+func (in *inbox) postUnknown(e plane.Event, now mono.Time) bool {
+	last, mark := &in.unknown[maphash.Comparable(in.seed, e.Header.Index)%indexBuckets], uint32(e.Header.Index)+uint32(now/refusalGap)
+	if last.Load() == mark {
+		return true
+	}
+	queued := in.enqueue(in.unroutedHints, e)
+	if queued {
+		last.Store(mark)
+	}
+	return queued
 }
 
 func (in *inbox) deliver(e plane.Event) bool {

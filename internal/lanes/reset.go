@@ -12,14 +12,10 @@ import (
 // handshake with a hub that all its peers are calling, and yet a forged one leaves time to fail over.
 const resetPause = 2 * time.Second
 
-// HeardReset takes the peer's unauthenticated word that it lacks a tunnel. If that came by the base's path, the
-// path works, and no probe would be answered on any other. Only the first in each of the peer's silences counts.
-func (m *Manager) HeardReset(t *plane.Tunnel, from plane.Path, now mono.Time) {
-	k := m.links[t]
-	if k == nil || k.failover.reset > t.Activity().Heard {
-		return
-	}
-	if base := k.base().Route; from.Port == base.Port && from.Addr == base.Addr {
+// HeardReset takes the peer's unauthenticated word that it lacks a tunnel. No probe would then be answered
+// on any path, and the dial finds its own. Only the first in each of the peer's silences counts.
+func (m *Manager) HeardReset(t *plane.Tunnel, now mono.Time) {
+	if k := m.links[t]; k != nil && k.failover.reset <= t.Activity().Heard {
 		k.failover.reset, k.failover.resumes = now, now.Add(resetPause)
 	}
 }

@@ -317,7 +317,7 @@ func (l *liveness) onRecvError(t *hostmap.Tunnel, from plane.Path, now mono.Time
 		return
 	}
 	if !t.Fixed() {
-		l.lanes.HeardReset(t.Tunnel, from, now)
+		l.lanes.HeardReset(t.Tunnel, now)
 		l.dialer.Retransmit(t.Peer.Addr, plane.Path{Port: from.Port, Local: from.Local, Link: from.Link, Addr: t.Path().Addr}, now)
 	}
 	if now.Sub(p.lastRecvError) < recvErrorGap {
