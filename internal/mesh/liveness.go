@@ -411,7 +411,7 @@ func (l *liveness) probe(t *hostmap.Tunnel, now mono.Time) {
 		l.rendezvous.Call(t.Peer.Addr, wire.NeedTunnel, now)
 	}
 	switch {
-	case p.symptom == hostmap.GotRecvError && l.dialer.KeptWaiting(t.Peer.Addr): // a restarted hub would only refuse another
+	case l.awaitsRestartedPeer(t): // which would only refuse another
 	case l.nebulaPaths.Monitors(t) && p.symptom != hostmap.GotRecvError: // which paces its own tests
 		t.Controller().Check(t, now)
 	case !t.Quirks().SinglePath && p.symptom == hostmap.Unreachable && p.tests%2 == 0:
@@ -424,6 +424,11 @@ func (l *liveness) probe(t *hostmap.Tunnel, now mono.Time) {
 	p.waited += gap
 	p.silent += gap
 	p.retest.Set(now.Add(gap))
+}
+
+// awaitsRestartedPeer reports whether t's peer has disowned it, and has said that the dial to replace it must wait.
+func (l *liveness) awaitsRestartedPeer(t *hostmap.Tunnel) bool {
+	return livenessOf(t).symptom >= hostmap.GotRecvError && livenessOf(t).lastRecvError > t.Activity().Heard && l.dialer.KeptWaiting(t.Peer.Addr)
 }
 
 // awaitAnswer has a primary's path checked unless the peer is soon heard. An idle relay tunnel has no data that would show a dead one.

@@ -100,6 +100,9 @@ func (r *recvErrors) handle(h wire.Header, from plane.Path, now mono.Time) {
 	}
 	if old := r.dialer.Later(h, from, now); old != nil {
 		r.liveness.lanes.HeardLater(old.Tunnel, now)
+		if r.liveness.awaitsRestartedPeer(old) && !r.relays.HasEntries(old) { // a relay's pairs must find it silent, and go to their spares
+			holdData(old)
+		}
 	}
 	r.dialer.ProbeAnswered(index, from, now)
 	r.nebulaPaths.ProbeAnswered(index, now)

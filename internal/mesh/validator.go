@@ -14,8 +14,8 @@ import (
 	"laneway/internal/wire"
 )
 
-// A peer may have ended a tunnel unknown to us. Any peer does so if this process is stopped for long, and
-// an old Nebula as it answers a handshake. The plane then keeps data at the gate, until the peer answers a test that
+// A peer may have ended a tunnel unknown to us. Any peer does so if this process is stopped for long, an old Nebula as it answers
+// a handshake, and a hub that restarts and keeps its callers waiting. The plane then keeps data at the gate, until the peer answers a test that
 // was sent afterwards, or the tunnel is replaced. See journal/gate.md.
 
 // maxValidation bounds that wait, as only the way back may be dead. It allows for a peer that sends no recv_error, which liveness dials after path.MaxQueue.
@@ -73,17 +73,27 @@ func (v *validator) begin(t *hostmap.Tunnel, now mono.Time) {
 
 // mayEndByHandshake precedes each message 1 that t's peer may answer.
 func mayEndByHandshake(t *hostmap.Tunnel) {
-	if s := validationOf(t); t.Quirks().DropsTunnelOnRehandshake && s.stage != validationExpired {
-		t.Invalidate()
+	if s := validationOf(t); t.Quirks().DropsTunnelOnRehandshake && holdData(t) {
 		s.stale = s.unanswered
 	}
 }
 
+// holdData has t's data wait at the gate, unless that has just been in vain. It reports whether it will.
+func holdData(t *hostmap.Tunnel) bool {
+	if validationOf(t).stage == validationExpired {
+		return false
+	}
+	t.Invalidate()
+	return true
+}
+
 func (v *validator) test(t *hostmap.Tunnel, now mono.Time) {
 	s := validationOf(t)
-	s.unanswered++
-	v.Out.Count.Tx.TestRequest++
-	t.Send(wire.TypeTest, wire.SubtypeTestRequest, s.label.Body(), now)
+	if !v.liveness.awaitsRestartedPeer(t) {
+		s.unanswered++
+		v.Out.Count.Tx.TestRequest++
+		t.Send(wire.TypeTest, wire.SubtypeTestRequest, s.label.Body(), now)
+	}
 	// The gap doubles slowly, as data waits for the next test even when a search has found a path.
 	gap := min(hostmap.SlowGap, (hostmap.QuickTests*hostmap.QuickGap+t.RoundTrip())<<min(s.retries/hostmap.QuickTests, hostmap.QuickTests))
 	s.retry.Set(min(s.deadline, now.Add(gap)))

@@ -177,3 +177,17 @@ func TestCrowdThatStartedTogetherSpreadsItsUpdates(t *testing.T) {
 		s.want(all == peers && most < peers/3, "%d updates came in one interval, and %d of them in one second", all, most)
 	})
 }
+
+func TestDataWaitsForTheNewTunnelOnceARestartedHubHasSaidLater(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		hub, caller := s.AddHost("hub"), s.AddHost("caller")
+		caller.Knows(hub)
+		s.startAll()
+		s.greet(caller, hub)
+		hub.JobTime = 2500 * ms
+		hub.Start()
+		flow := s.AddFlow(caller, hub, second, 100)
+		s.run(3900 * ms)
+		s.want(flow.Sent > 2 && flow.Lost() == 1, "%d of %d packets were lost, and only the first need be", flow.Lost(), flow.Sent)
+	})
+}
