@@ -188,7 +188,7 @@ func (c *control) Leave(idle bool) {
 func (c *control) serve(m machine, which class, limit int) {
 	queue := c.inbox.queues[which]
 	for range min(len(queue), limit) {
-		m.Handle(c.inbox.release(*<-queue), mono.Now())
+		m.Handle(c.inbox.release(c.inbox.unbox(<-queue)), mono.Now())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"hash/maphash"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,6 +64,8 @@ const (
 type inbox struct {
 	// queues hold pointers, or their unused room would be most of what a small host's collector scans.
 	queues [numClasses]chan *plane.Event
+	// spare has the pointers' places. Each ping raises an event, and a hub's garbage would soon cost a collection.
+	spare sync.Pool
 	// bell wakes the control goroutine. No event rings it while a worker is minding the inbox.
 	bell      chan struct{}
 	minders   atomic.Int32
@@ -83,6 +86,7 @@ type inbox struct {
 func newInbox() *inbox {
 	in := &inbox{
 		seed:          maphash.MakeSeed(),
+		spare:         sync.Pool{New: func() any { return new(plane.Event) }},
 		bell:          make(chan struct{}, 1),
 		unroutedCalls: make(chan *plane.Event, classes[classHandshake].limit), unroutedHints: make(chan *plane.Event, classes[classHint].limit),
 	}
@@ -164,11 +168,23 @@ func (in *inbox) size() (events int) {
 }
 
 func (in *inbox) enqueue(queue chan *plane.Event, e plane.Event) bool {
-	queued := len(queue) < cap(queue) && offer(queue, new(e))
+	queued := len(queue) < cap(queue) && offer(queue, in.box(e))
 	if !queued {
 		in.refuse(e)
 	}
 	return queued
+}
+
+func (in *inbox) box(e plane.Event) *plane.Event {
+	place := in.spare.Get().(*plane.Event)
+	*place = e
+	return place
+}
+
+func (in *inbox) unbox(place *plane.Event) (e plane.Event) {
+	e, *place = *place, plane.Event{}
+	in.spare.Put(place)
+	return e
 }
 
 func (in *inbox) refuse(e plane.Event) {
@@ -187,7 +203,7 @@ func (in *inbox) route(ctx context.Context) {
 			return
 		}
 		in.links.Load().Foresee(e.From)
-		in.deliver(*e)
+		in.deliver(in.unbox(e))
 	}
 }
 
