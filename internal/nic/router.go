@@ -103,9 +103,8 @@ func (r Router) sourceFor(to netip.AddrPort) netip.Addr {
 	if err != nil {
 		return netip.Addr{}
 	}
-	defer func() { _ = unix.Close(fd) }()
-	if r.Mark != 0 && unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, int(r.Mark)) != nil ||
-		unix.Connect(fd, &unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}) != nil {
+	defer rawcall.Close(fd)
+	if r.Mark != 0 && rawcall.SetOption(fd, unix.SOL_SOCKET, unix.SO_MARK, int(r.Mark)) != nil || rawcall.Connect6(fd, to) != nil {
 		return netip.Addr{}
 	}
 	name, _ := unix.Getsockname(fd)

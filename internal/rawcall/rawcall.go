@@ -6,6 +6,8 @@
 package rawcall
 
 import (
+	"encoding/binary"
+	"net/netip"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -54,6 +56,17 @@ func ReadFile(name string, b []byte) ([]byte, error) {
 		return nil, err
 	}
 	n, err := Read(fd, b)
-	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0) // nothing was written
+	Close(fd)
 	return b[:n], err
+}
+
+// Close is close(2), for a descriptor to which nothing was written.
+func Close(fd int) { _, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0) }
+
+// Connect6 is connect(2) for an IPv6 datagram socket.
+func Connect6(fd int, to netip.AddrPort) error {
+	name := unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: to.Addr().As16()}
+	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&name.Port))[:], to.Port())
+	_, err := result(unix.RawSyscall(unix.SYS_CONNECT, uintptr(fd), uintptr(unsafe.Pointer(&name)), unsafe.Sizeof(name)))
+	return err
 }
