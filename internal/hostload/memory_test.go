@@ -27,7 +27,7 @@ func TestAMemoryLimitIsReadFromEitherKindOfCgroup(t *testing.T) {
 		100:            {HierarchyID: 2, Controllers: []string{"memory"}, Path: "/docker/1"},
 		math.MaxUint64: {Path: "/user.slice"},
 	} {
-		if got := cgroupMemory(mount, []procfs.Cgroup{group}); got != want {
+		if got := lowestLimit(limitFiles(mount, []procfs.Cgroup{group})); got != want {
 			t.Errorf("%+v: got %d, want %d", group, got, want)
 		}
 	}
