@@ -40,8 +40,8 @@ func (e *edge) judgeLinks(interfaces []uplink.Interface, rules uplink.Rules, cfg
 }
 
 // followLinks keeps the mesh told of the interfaces and routes until ctx ends. While the
-// interfaces cannot be listed it goes by the last list, so that lanes.links.never still holds.
-func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
+// interfaces cannot be listed it goes by the last list, so that lanes.links.never still holds. It tells looked of each look.
+func (p *parts) followLinks(ctx context.Context, cfg *config.Config, looked chan struct{}) {
 	var (
 		links      *uplink.Set
 		interfaces []uplink.Interface
@@ -65,6 +65,7 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 		return false
 	}
 	nic.Watch(ctx, linkSettle, addressed, stale, func() {
+		offer(looked, struct{}{})
 		listed, err := nic.List(p.edge.deviceName())
 		if listed != nil {
 			if err := nic.Reannounce(interfaces, listed); err != nil {

@@ -269,13 +269,14 @@ func (s *settings) restartServices(ctx context.Context) []error {
 	s.stopWatching = func() { cancel(); watchers.Wait() }
 
 	// A call fails only when its watcher is being stopped.
+	readdressed := make(chan struct{}, 1)
 	watchers.Go(func() {
-		lighthouse.Watch(ctx, c.cfg, net.DefaultResolver, p.names, p.log.Logger, func(seen lighthouse.Surroundings) {
+		lighthouse.Watch(ctx, c.cfg, net.DefaultResolver, p.names, readdressed, p.log.Logger, func(seen lighthouse.Surroundings) {
 			_ = p.control.call(ctx, func(now mono.Time) { p.mesh.Observe(seen, now) })
 		})
 	})
 	watchers.Go(func() { p.edge.gauge.Run(ctx, p.edge.socketDrops, p.supers.Totals) })
-	watchers.Go(func() { p.followLinks(ctx, c.cfg) })
+	watchers.Go(func() { p.followLinks(ctx, c.cfg, readdressed) })
 	if p.edge.device != nil {
 		watchers.Go(func() { p.keepDevice(ctx) })
 		watchers.Go(func() { p.routeFarPeers(ctx) })

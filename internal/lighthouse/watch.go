@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// watchPeriod is how soon a new local address is noticed, and a failed lookup retried.
-	watchPeriod = 5 * time.Second
+	// retryGap is how soon a failed lookup or listing is tried again.
+	retryGap = 5 * time.Second
+	// localSettle is the wait between a prompt and the look at the local addresses, so that one that is removed and put back is not lost.
+	localSettle = 2 * time.Second
 	// maxNameAddrs bounds the addresses kept for one name.
 	maxNameAddrs = 32
 	// parallelLookups bounds the lookups in flight.
@@ -44,8 +46,9 @@ type Resolver interface {
 }
 
 // Watch publishes the surroundings at once, then whenever they change, until ctx ends. Hand each to
-// Discovery.Observe, and send wanted the names in Output.Resolve. After a reload, stop it and start another.
-func Watch(ctx context.Context, cfg *config.Config, resolver Resolver, wanted <-chan string, log *slog.Logger, publish func(Surroundings)) {
+// Discovery.Observe, and send wanted the names in Output.Resolve. Prompt it by readdressed whenever
+// the host's addresses or interfaces may have changed. After a reload, stop it and start another.
+func Watch(ctx context.Context, cfg *config.Config, resolver Resolver, wanted <-chan string, readdressed <-chan struct{}, log *slog.Logger, publish func(Surroundings)) {
 	r := resolving{cfg: cfg.StaticMap, resolver: resolver, log: log, slots: semaphore.NewWeighted(parallelLookups), answers: make(chan answer)}
 	var followers sync.WaitGroup
 	defer followers.Wait()
@@ -57,20 +60,27 @@ func Watch(ctx context.Context, cfg *config.Config, resolver Resolver, wanted <-
 	}
 
 	var s Surroundings
+	var look <-chan time.Time // nil unless one is due
 	listLocal := func(first bool) {
+		look = nil
 		if local, err := LocalAddrs(cfg.Lighthouse.LocalAllow); err != nil {
 			log.Warn("Cannot list the addresses to advertise", "error", err)
+			look = time.After(retryGap)
 		} else if first || !slices.Equal(local, s.Local) {
 			s.Local = local
 			publish(s)
 		}
 	}
 	listLocal(true)
-	for tick := time.Tick(watchPeriod); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick:
+		case <-readdressed:
+			if look == nil {
+				look = time.After(localSettle)
+			}
+		case <-look:
 			listLocal(false)
 		case name := <-wanted:
 			select {
@@ -135,7 +145,7 @@ func (r *resolving) follow(ctx context.Context, l *lookup, woken <-chan struct{}
 		addrs, err := r.ask(ctx, l)
 		wait := r.cfg.Cadence
 		if err != nil {
-			wait = min(wait, watchPeriod)
+			wait = min(wait, retryGap)
 			if lastErr == nil && ctx.Err() == nil {
 				r.log.Warn("Cannot resolve a name, and will keep trying", "name", l.name, "error", err)
 			}

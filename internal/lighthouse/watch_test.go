@@ -42,7 +42,7 @@ func TestWatchRetriesSoonAndPublishesOnlyChanges(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 89*time.Second)
 		defer cancel()
 		start := time.Now()
-		Watch(ctx, cfg, resolver, nil, slog.New(slog.NewTextHandler(&log, nil)), func(s Surroundings) {
+		Watch(ctx, cfg, resolver, nil, nil, slog.New(slog.NewTextHandler(&log, nil)), func(s Surroundings) {
 			published = append(published, fmt.Sprint(time.Since(start), s))
 		})
 		expect(t, "published", strings.Join(published, "; "),
@@ -72,7 +72,7 @@ func TestSlowAdvertisedNameResolvesAndHoldsUpNoOther(t *testing.T) {
 		defer cancel()
 		var published []string
 		start := time.Now()
-		Watch(ctx, cfg, slowResolver{"beacon.example": 400 * time.Millisecond, "home.example": 6 * time.Second, "both.example": 6 * time.Second}, nil, slog.New(slog.DiscardHandler), func(s Surroundings) {
+		Watch(ctx, cfg, slowResolver{"beacon.example": 400 * time.Millisecond, "home.example": 6 * time.Second, "both.example": 6 * time.Second}, nil, nil, slog.New(slog.DiscardHandler), func(s Surroundings) {
 			published = append(published, fmt.Sprint(time.Since(start), len(s.Names)))
 		})
 		expect(t, "names published", strings.Join(published, "; "), "0s 0; 400ms 1; 6s 1; 6s 1")
@@ -96,7 +96,7 @@ func TestASoughtHostsNameIsLookedUpAgain(t *testing.T) {
 			}
 		})
 		start, last := time.Now(), ""
-		Watch(ctx, cfg, resolver, wanted, slog.New(slog.DiscardHandler), func(s Surroundings) { last = fmt.Sprint(time.Since(start), s.Names) })
+		Watch(ctx, cfg, resolver, wanted, nil, slog.New(slog.DiscardHandler), func(s Surroundings) { last = fmt.Sprint(time.Since(start), s.Names) })
 		expect(t, "published", last, "3s map[beacon.example:[192.0.2.2]]")
 		expect(t, "lookups", resolver.calls, "4")
 	})
