@@ -6,7 +6,6 @@ import (
 	"context"
 	crand "crypto/rand"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/bound"
+	"laneway/internal/chore"
 	"laneway/internal/config"
 	"laneway/internal/dns"
 	"laneway/internal/firewall"
@@ -32,9 +32,6 @@ import (
 	"laneway/internal/route"
 	"laneway/internal/wire"
 )
-
-// sweepPeriod is how often idle flows and buffers are given back.
-const sweepPeriod = 2 * time.Second
 
 // maxWantedNames bounds the names that wait to be looked up early. Any more wait for static_map.cadence.
 const maxWantedNames = 256
@@ -55,6 +52,7 @@ type parts struct {
 	heir        *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
 	dns         *dns.Server
 	leases      *leases
+	chores      chore.List
 	classes     classRules
 	hostNames   hostNames
 	gateways    gateways
@@ -204,32 +202,8 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 	for range p.control.workers {
 		group.Go(func() error { p.control.work(ctx); return nil })
 	}
-	group.Go(func() error {
-		var trim trimmer
-		for tick := time.Tick(sweepPeriod); ; {
-			select {
-			case <-tick:
-				p.plane.Sweep(mono.Now())
-				p.firewall.Sweep(mono.Now())
-				p.classes.expire(p.firewall)
-				p.earlyAck.sweep(mono.Now())
-				p.dns.Sweep(mono.Now())
-				p.tables.Check(mono.Now())
-				p.edge.ports.DiscardPunches()
-				p.fitMemory()
-				live := readRuntime("/gc/heap/live:bytes")
-				fitCollector(live)
-				if trim.due(readRuntime("/gc/heap/allocs:bytes"), live) {
-					if trim.burst {
-						p.plane.ReleaseKeys()
-					}
-					go debug.FreeOSMemory() // which an upgrade must not wait for
-				}
-			case <-ctx.Done():
-				return nil
-			}
-		}
-	})
+	group.Go(func() error { return p.runChores(ctx) })
+	group.Go(func() error { p.sweep(ctx); return nil })
 }
 
 func (p *parts) resolve(name string) {

@@ -56,8 +56,8 @@ type edge struct {
 	gauge        hostload.Gauge
 	memory       hostload.Memory
 
-	controlAlarm, planeAlarm, promiseAlarm *alarm
-	opened                                 []io.Closer
+	controlAlarm, planeAlarm, promiseAlarm, choreAlarm *alarm
+	opened                                             []io.Closer
 }
 
 // openEdge takes the descriptors of old, unless that is nil. Its errors begin with the key to look at.
@@ -120,7 +120,7 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *sl
 		return nil, err
 	}
 	e.opened = append(e.opened, e.router)
-	for _, timer := range []**alarm{&e.controlAlarm, &e.planeAlarm, &e.promiseAlarm} {
+	for _, timer := range []**alarm{&e.controlAlarm, &e.planeAlarm, &e.promiseAlarm, &e.choreAlarm} {
 		if *timer, err = newAlarm(); err != nil {
 			return nil, err
 		}

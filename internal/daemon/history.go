@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"laneway/internal/firewall"
@@ -24,7 +25,7 @@ type history struct {
 	Certs  lastCerts       `json:"certs"`
 
 	saving sync.Mutex
-	saved  uint64 // the changes that the disk has
+	saved  atomic.Uint64 // the changes that the disk has
 }
 
 func (h *history) encode() []byte {
@@ -46,28 +47,27 @@ func (h *history) recall(data []byte, dir statedir.Dir, log *slog.Logger) {
 	}
 }
 
+func (h *history) changes() uint64 { return h.Served.Changes() + h.Certs.Changes() }
+
+func (h *history) unsaved() bool { return h.changes() != h.saved.Load() }
+
 func (h *history) save(dir statedir.Dir, log *slog.Logger) {
 	h.saving.Lock()
 	defer h.saving.Unlock()
-	changes := h.Served.Changes() + h.Certs.Changes()
-	if changes == h.saved || dir == statedir.None {
+	changes := h.changes()
+	if changes == h.saved.Load() || dir == statedir.None {
 		return
 	}
 	if err := dir.Write(historyFile, h.encode()); err != nil {
 		log.Warn("Cannot record what this host knows of its peers", "error", err)
 		return
 	}
-	h.saved = changes
+	h.saved.Store(changes)
 }
 
 // saveHistory runs until ctx ends. Nobody waits for it, as a slow disk would lengthen an upgrade's pause.
 func (p *parts) saveHistory(ctx context.Context) {
-	for tick := time.Tick(historyGap); ; {
-		select {
-		case <-tick:
-			p.edge.history.save(p.edge.state, p.log.Logger)
-		case <-ctx.Done():
-			return
-		}
+	for p.chores.Await(ctx, historyGap, p.edge.history.unsaved) {
+		p.edge.history.save(p.edge.state, p.log.Logger)
 	}
 }

@@ -119,16 +119,11 @@ func (p *parts) lookUp(ctx context.Context, name string, lighthouses []netip.Add
 
 // weighNames tells a lighthouse's names which of their rival hosts have stopped answering, until ctx ends.
 func (p *parts) weighNames(ctx context.Context) {
-	for tick := time.Tick(sweepPeriod); ; {
-		select {
-		case <-tick:
-			p.dns.WeighRivals(func(peer *pki.Peer) (silent bool, err error) {
-				err = p.control.call(ctx, func(mono.Time) { silent = p.mesh.IsSilent(peer.Addrs[0]) })
-				return silent, err
-			})
-		case <-ctx.Done():
-			return
-		}
+	for p.chores.Await(ctx, sweepPeriod, p.dns.HasRivals) {
+		p.dns.WeighRivals(func(peer *pki.Peer) (silent bool, err error) {
+			err = p.control.call(ctx, func(mono.Time) { silent = p.mesh.IsSilent(peer.Addrs[0]) })
+			return silent, err
+		})
 	}
 }
 
@@ -137,8 +132,10 @@ func (p *parts) storeNames(ctx context.Context) {
 	for {
 		written := p.dns.Store(p.edge.state)
 		select {
-		case <-time.After(sweepPeriod + time.Duration(written)*closesByteTime):
+		case <-time.After(time.Duration(written) * closesByteTime):
 		case <-ctx.Done():
+		}
+		if !p.chores.Await(ctx, sweepPeriod, p.dns.Unstored) {
 			return
 		}
 	}

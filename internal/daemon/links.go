@@ -64,7 +64,8 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config, looked chan
 		p.setNarrow(links.Narrow())
 		return false
 	}
-	nic.Watch(ctx, linkSettle, addressed, stale, func() {
+	awaitStale := func(ctx context.Context) { p.chores.Await(ctx, nic.CheckGap, stale) }
+	nic.Watch(ctx, linkSettle, addressed, awaitStale, func() {
 		offer(looked, struct{}{})
 		listed, err := nic.List(p.edge.deviceName())
 		if listed != nil {

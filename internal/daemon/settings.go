@@ -275,7 +275,7 @@ func (s *settings) restartServices(ctx context.Context) []error {
 			_ = p.control.call(ctx, func(now mono.Time) { p.mesh.Observe(seen, now) })
 		})
 	})
-	watchers.Go(func() { p.edge.gauge.Run(ctx, p.edge.socketDrops, p.supers.Totals) })
+	watchers.Go(func() { p.edge.gauge.Run(ctx, &p.chores, p.edge.socketDrops, p.supers.Totals) })
 	watchers.Go(func() { p.followLinks(ctx, c.cfg, readdressed) })
 	if p.edge.device != nil {
 		watchers.Go(func() { p.keepDevice(ctx) })

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -40,7 +41,7 @@ type Server struct {
 	inherited *handover.DNSSocket // until the first Reload
 
 	storing sync.Mutex
-	stored  uint64 // the changes of the zone that the disk has
+	stored  atomic.Uint64 // the changes of the zone that the disk has
 }
 
 type listener struct {
@@ -183,6 +184,13 @@ func (s *Server) PeerDown(peer *pki.Peer) { s.zone.down(peer, mono.Now()) }
 // An error leaves the rest as they were.
 func (s *Server) WeighRivals(isSilent func(*pki.Peer) (bool, error)) {
 	s.zone.weigh(s.zone.rivals(), isSilent)
+}
+
+// HasRivals reports whether WeighRivals may have anything to weigh.
+func (s *Server) HasRivals() bool {
+	s.zone.mu.RLock()
+	defer s.zone.mu.RUnlock()
+	return len(s.zone.shared) > 0
 }
 
 // WeighNamesakes is WeighRivals for the name of a peer that has just come up.

@@ -58,10 +58,8 @@ func (s *Server) restore(data []byte, now mono.Time, wall time.Time) error {
 func (s *Server) Store(dir statedir.Dir) int {
 	s.storing.Lock()
 	defer s.storing.Unlock()
-	s.zone.mu.RLock()
-	changes := s.zone.changes
-	s.zone.mu.RUnlock()
-	if changes == s.stored || dir == statedir.None {
+	changes := s.changes()
+	if changes == s.stored.Load() || dir == statedir.None {
 		return 0
 	}
 	departed, connected := s.zone.save(mono.Now())
@@ -72,7 +70,16 @@ func (s *Server) Store(dir statedir.Dir) int {
 	if err != nil {
 		s.log.Warn("Cannot record the hosts' names", "error", err)
 	} else {
-		s.stored = changes
+		s.stored.Store(changes)
 	}
 	return len(data)
+}
+
+// Unstored reports whether the names have changed since Store wrote them. It does not wait for a Store.
+func (s *Server) Unstored() bool { return s.changes() != s.stored.Load() }
+
+func (s *Server) changes() uint64 {
+	s.zone.mu.RLock()
+	defer s.zone.mu.RUnlock()
+	return s.zone.changes
 }

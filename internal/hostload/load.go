@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/api"
+	"laneway/internal/chore"
 )
 
 const (
@@ -64,29 +65,45 @@ func (g *Gauge) Refresh() {
 }
 
 // Run measures until ctx ends. socketDrops counts what the daemon has not read in time, and supers is as in api.SuperPackets.
-func (g *Gauge) Run(ctx context.Context, socketDrops func() uint64, supers func() (count, bytes uint64)) {
+func (g *Gauge) Run(ctx context.Context, chores *chore.List, socketDrops func() uint64, supers func() (count, bytes uint64)) {
 	g.mu.Lock()
 	g.socketDrops, g.supers, g.before = socketDrops, supers, nil
 	g.mu.Unlock()
 	defer func() { g.mu.Lock(); g.rest(); g.mu.Unlock() }() // so that Refresh reads no counters that have gone
-	used := cpuTime()
-	for tick := time.Tick(period); ; {
-		select {
-		case due := <-tick:
-			g.step(cpuTime()-used, time.Since(due))
-			used = cpuTime() // measuring must not count as being busy
-		case <-ctx.Done():
-			return
-		}
+	var used, late time.Duration
+	total := cpuTime()
+	due := func() bool {
+		before := total
+		total = cpuTime()
+		used, late = total-before, chores.Late()
+		return g.needsStep(used, late)
+	}
+	for chores.Await(ctx, period, due) {
+		g.step(used, late)
+		total = cpuTime() // measuring must not count as being busy
 	}
 }
+
+// needsStep reports false if step would do nothing. Unlike that, it reads no file and waits for no reading.
+func (g *Gauge) needsStep(used, late time.Duration) bool {
+	if !g.mu.TryLock() {
+		return true
+	}
+	defer g.mu.Unlock()
+	if g.before == nil {
+		return !seemsIdle(used, late)
+	}
+	return seemsIdle(used, late) || g.before.due(cpuTime(), time.Now())
+}
+
+func seemsIdle(used, late time.Duration) bool { return used < idleCPU && late < lateTick }
 
 // step follows a period in which the daemon has used so much CPU, and which has ended so late.
 func (g *Gauge) step(used, late time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch b := g.before; {
-	case used < idleCPU && late < lateTick && (b == nil || !b.starvedSince()):
+	case seemsIdle(used, late) && (b == nil || !b.starvedSince()):
 		g.rest()
 	case b == nil || b.due(cpuTime(), time.Now()):
 		g.measure()

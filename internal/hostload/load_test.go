@@ -39,3 +39,17 @@ func TestAStarvedHostDoesNotPassForIdle(t *testing.T) {
 		t.Errorf("one that has only waited has %+v", g.Load())
 	}
 }
+
+func TestAStepIsNeededOnlyToMeasureOrToRest(t *testing.T) {
+	var g Gauge
+	if g.needsStep(0, 0) || !g.needsStep(idleCPU, 0) || !g.needsStep(0, lateTick) {
+		t.Error("a gauge at rest must wake when the daemon is busy or late, and only then")
+	}
+	g.before = &reading{at: time.Now().Add(time.Hour)}
+	if g.needsStep(idleCPU, 0) || !g.needsStep(0, 0) {
+		t.Error("before its next reading is due, a gauge must wake only to rest")
+	}
+	if g.before.at = time.Now().Add(-maxPeriod); !g.needsStep(idleCPU, 0) {
+		t.Error("a reading that is due is not taken")
+	}
+}

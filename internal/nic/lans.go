@@ -29,7 +29,7 @@ func (l *LANs) Watch(ctx context.Context, served []netip.Prefix, changed func(lo
 		kind := m.Header.Type
 		return kind == unix.RTM_NEWLINK || kind == unix.RTM_DELLINK || kind == unix.RTM_NEWADDR || kind == unix.RTM_DELADDR
 	}
-	WatchFor(ctx, MinSettle, concerns, func() bool { return err != nil }, func() {
+	WatchFor(ctx, MinSettle, concerns, RetryIf(func() bool { return err != nil }), func() {
 		var lost []netip.Prefix
 		if lost, err = l.lost(served); err == nil {
 			changed(lost)

@@ -164,7 +164,7 @@ func TestContainersPromptNoLook(t *testing.T) {
 	} {
 		ctx, cancel := context.WithCancel(t.Context())
 		looks := 0
-		Watch(ctx, MinSettle, func(link int) bool { return link == eth0 }, func() bool { return false }, func() {
+		Watch(ctx, MinSettle, func(link int) bool { return link == eth0 }, neverStale, func() {
 			if looks++; looks > 1 {
 				cancel()
 				return

@@ -24,7 +24,12 @@ func TestARouteThatExpiresIsLeft(t *testing.T) {
 	defer cancel()
 	var links *uplink.Set
 	link := 0
-	Watch(ctx, MinSettle, func(int) bool { return true }, func() bool { return links.Stale() }, func() {
+	awaitStale := func(ctx context.Context) {
+		for ctx.Err() == nil && !links.Stale() {
+			time.Sleep(MinSettle)
+		}
+	}
+	Watch(ctx, MinSettle, func(int) bool { return true }, awaitStale, func() {
 		links = lookAs(t, "::", config.Links{})
 		if link = links.Routes(netip.MustParseAddrPort("[2001:db8::1]:4242"))[0].Link; link == 10 {
 			cancel()
@@ -76,7 +81,7 @@ func TestWatchOutlastsAFullTableOfFiles(t *testing.T) {
 	setLimit(0)
 	defer setLimit(limit.Cur)
 	looks := 0
-	Watch(ctx, MinSettle, func(int) bool { return true }, func() bool { return false }, func() {
+	Watch(ctx, MinSettle, func(int) bool { return true }, neverStale, func() {
 		switch looks++; looks {
 		case 1:
 			setLimit(limit.Cur)

@@ -26,13 +26,13 @@ const CheckGap = time.Second
 
 // Watch calls changed at once, and then settle after each change of an interface, address, route, next hop, rule or forwarding, or the deletion of a qdisc, until ctx ends.
 // It passes over link-local addresses and routes, and over each veth unless addressed says that it has an address.
-// Once a second it calls changed if stale says so, or if it cannot listen to the kernel.
-func Watch(ctx context.Context, settle time.Duration, addressed func(link int) bool, stale func() bool, changed func()) {
-	WatchFor(ctx, settle, func(m *syscall.NetlinkMessage) bool { return matters(m, addressed) }, stale, changed)
+// It also calls changed when awaitStale returns, which that must once its context ends, and once a second if it cannot listen to the kernel.
+func Watch(ctx context.Context, settle time.Duration, addressed func(link int) bool, awaitStale func(context.Context), changed func()) {
+	WatchFor(ctx, settle, func(m *syscall.NetlinkMessage) bool { return matters(m, addressed) }, awaitStale, changed)
 }
 
 // WatchFor is Watch for only the events that are wanted. It never calls wanted during changed.
-func WatchFor(ctx context.Context, settle time.Duration, wanted func(*syscall.NetlinkMessage) bool, stale func() bool, changed func()) {
+func WatchFor(ctx context.Context, settle time.Duration, wanted func(*syscall.NetlinkMessage) bool, awaitStale func(context.Context), changed func()) {
 	var rested time.Time
 	for ctx.Err() == nil {
 		// An event is only a prompt to look, so a fresh socket for each look loses nothing.
@@ -44,7 +44,7 @@ func WatchFor(ctx context.Context, settle time.Duration, wanted func(*syscall.Ne
 		rested = time.Now().Add(max(0, time.Until(rested)) + rest)
 		wait := CheckGap
 		if err == nil {
-			wait = await(ctx, events, settle, wanted, stale)
+			wait = await(ctx, events, settle, wanted, awaitStale)
 		}
 		select {
 		case <-time.After(max(wait, time.Until(rested)-maxRest)):
@@ -53,22 +53,30 @@ func WatchFor(ctx context.Context, settle time.Duration, wanted func(*syscall.Ne
 	}
 }
 
-// await closes events once there is cause for a look, and returns how long to wait for the changes to end.
-func await(ctx context.Context, events *nl.NetlinkSocket, settle time.Duration, wanted func(*syscall.NetlinkMessage) bool, stale func() bool) time.Duration {
-	prompted, stop := Prompt(events, func(m syscall.NetlinkMessage) bool { return wanted(&m) })
-	defer stop()
-	for tick := time.Tick(CheckGap); ; {
+// RetryIf returns an awaitStale that asks for another look only after one that has failed.
+func RetryIf(failed func() bool) func(context.Context) {
+	return func(ctx context.Context) {
+		var again <-chan time.Time
+		if failed() {
+			again = time.After(CheckGap)
+		}
 		select {
-		case <-prompted:
-			return settle
+		case <-again:
 		case <-ctx.Done():
-			return 0
-		case <-tick:
-			if stale() {
-				return 0
-			}
 		}
 	}
+}
+
+// await closes events once there is cause for a look, and returns how long to wait for the changes to end.
+func await(ctx context.Context, events *nl.NetlinkSocket, settle time.Duration, wanted func(*syscall.NetlinkMessage) bool, awaitStale func(context.Context)) time.Duration {
+	prompted, stop := Prompt(events, func(m syscall.NetlinkMessage) bool { return wanted(&m) })
+	defer stop()
+	quiet, cancel := context.WithCancel(ctx)
+	go func() { <-prompted; cancel() }()
+	if awaitStale(quiet); quiet.Err() == nil {
+		return 0
+	}
+	return settle
 }
 
 // Prompt returns a channel that closes at the first event that is wanted, or at an overflow. stop closes the socket.

@@ -8,6 +8,8 @@ import (
 	"laneway/internal/nstest"
 )
 
+func neverStale(ctx context.Context) { <-ctx.Done() }
+
 // Each look causes the next event, so the flood never ends.
 func TestAFloodOfChangesEarnsFewLooks(t *testing.T) {
 	nstest.Enter(t)
@@ -15,7 +17,7 @@ func TestAFloodOfChangesEarnsFewLooks(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), span)
 	defer cancel()
 	looks := 0
-	Watch(ctx, 0, func(int) bool { return true }, func() bool { return false }, func() {
+	Watch(ctx, 0, func(int) bool { return true }, neverStale, func() {
 		nstest.Run(t, "ip route "+[]string{"add", "delete"}[looks%2]+" blackhole 192.0.2.0/24")
 		looks++
 	})

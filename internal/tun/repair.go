@@ -43,7 +43,7 @@ func (d *Device) KeepUp(ctx context.Context, report func(Repair)) {
 	var faults []string
 	var retry bool
 	concerns := func(m *syscall.NetlinkMessage) bool { return d.concerns(m, len(faults) > 0) }
-	nic.WatchFor(ctx, nic.MinSettle, concerns, func() bool { return retry }, func() {
+	nic.WatchFor(ctx, nic.MinSettle, concerns, nic.RetryIf(func() bool { return retry }), func() {
 		r, failed := d.repair()
 		var pause time.Duration
 		if len(r.Restored) > 0 {
