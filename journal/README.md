@@ -41,6 +41,7 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 | [The night](night.md) | Where the main job's time goes at full size, and how the lab measures it |
 | [The night's tail](night-tail.md) | Why caches were slow, jobs stalled and calls were late, and what each fix gained |
 | [What a byte costs in the night](night-cpu.md) | Where a filer's and a render host's CPU goes, and what each change saved |
+| [What a daemon does with nothing to do](idle-chores.md) | One timer for the periodic checks, and events in place of a poll |
 | [UDP tunnels, read whole](tunnel-gso.md) | What VXLAN costs, and why its offload is an option |
 | [Repair](repair.md) | A transfer crosses as a stream, and the tunnel repairs its losses |
 | [The window](window-controller.md) | What paces a lane |

@@ -135,7 +135,7 @@ Shares are of a render host's CPU in scenes, on four cores. None of these was bu
 | The outer epoll set | Under 2% | To leave it armed would pass each event up two sets |
 
 **An idle host** takes 0.7 ms a second, with 20 switches, and these changes did nothing for that (42 hosts of each build, for 20 s). It is 6% of what a render host uses in the night.
-Its chores run on Go's timers, at two or three moments in each second, and each wakes the monitor and two threads. One `timerfd` for them all would spare most of the switches.
+Its chores run on Go's timers, at two or three moments in each second, and each wakes the monitor and two threads. One `timerfd` for them all has since [spared most of the switches](idle-chores.md).
 
 **The filer's kernel** still splits, sends and frees a buffer for each two segments. `tcp_min_tso_segs` would end that, and is the operator's. So would a long MSS, which makes a first flight as much longer.
 
