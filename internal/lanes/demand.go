@@ -124,7 +124,7 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 	hello := wire.Hello{
 		Want: uint8(want), Lanes: uint8(limit), Port: k.host.Ports[0], Version: k.host.Version, SearchPorts: k.paths.SearchPorts(),
 		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.OwnOffer, MaySkip: true,
-		Streams: k.host.Streams, Frames: !k.host.NoLaneFrames, Reflection: k.paths.Reflection(),
+		Streams: k.host.Streams, Frames: !k.host.NoLaneFrames, Reflection: k.paths.Reflection(), Tail: k.tail(),
 	}
 	k.directStreams(now)
 	if g.declare(hello); k.tunnel.Initiator() {

@@ -174,7 +174,9 @@ func (m *Manager) Add(t, last *plane.Tunnel, peer Peer, waited time.Duration, no
 		return
 	}
 	k := newDriver(&m.host, t, peer, now)
-	m.links[t] = k
+	if m.links[t] = k; len(m.links) == hubTunnels {
+		m.tellOfHub(now)
+	}
 	if old := m.links[last]; old != nil {
 		k.succeed(old, now)
 	}

@@ -1,9 +1,32 @@
 package lanes
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+
 	"laneway/internal/mono"
 	"laneway/internal/path"
+	"laneway/internal/wire"
 )
+
+// A host with hubTunnels tells its peers that it is a hub.
+const hubTunnels = 32
+
+// tail returns that of the next Hello. A tunnel that has been told of a hub is not told otherwise, so that the count may waver.
+func (k *driver) tail() wire.Tail {
+	if len(k.host.drivers) < hubTunnels || !k.host.Streams {
+		return k.greeting.own.Tail
+	}
+	return wire.Tail{}.WithNumber(wire.TagHub, 1)
+}
+
+// tellOfHub wakes the tunnels that came before there were so many, in an order that a seed repeats.
+func (m *Manager) tellOfHub(now mono.Time) {
+	for _, k := range slices.SortedFunc(maps.Values(m.links), func(a, b *driver) int { return cmp.Compare(a.tunnel.LocalIndex(), b.tunnel.LocalIndex()) }) {
+		k.wake(now)
+	}
+}
 
 // directStreams tells the plane how to use streams. They outlive tunnels, so only a primary that has heard its peer's Hello has a say.
 func (k *driver) directStreams(now mono.Time) {
@@ -13,6 +36,7 @@ func (k *driver) directStreams(now mono.Time) {
 		}
 		k.tunnel.SetStreams(k.host.Streams && peer.Streams)
 		k.tunnel.Placer().SetKeepsStreams(k.host.Stripe || k.host.EarlyAck)
+		k.tunnel.Placer().SetToHub(peer.Tail.Number(wire.TagHub) != 0)
 		k.tunnel.SetCrowded(now < k.demand.crowdedUntil)
 		if now < k.demand.crowdedUntil || k.delay.overloaded() {
 			k.tunnel.Placer().ExpectCrowd(now)

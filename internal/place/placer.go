@@ -71,6 +71,7 @@ type Load struct {
 
 // Placer places one tunnel's flows. Its zero value has only the base.
 type Placer struct {
+	toHub        atomic.Bool           // as in SetToHub
 	version      atomic.Uint32         // rises when lanes come or go
 	light        atomic.Pointer[[]int] // if light flows are shared out: for each lane, the lane that takes its share
 	births       atomic.Uint32
@@ -145,6 +146,12 @@ func (p *Placer) SetCrowded(crowded bool) { p.crowded.Store(crowded) }
 
 // ExpectCrowd says that either host has many busy peers, whose next transfers may all begin together.
 func (p *Placer) ExpectCrowd(now mono.Time) { p.crowdExpected.Set(now.Add(crowdMemory)) }
+
+// SetToHub says whether the peer has so many others that a crowd is always to be expected there.
+func (p *Placer) SetToHub(hub bool) { p.toHub.Store(hub) }
+
+// ToHub returns that.
+func (p *Placer) ToHub() bool { return p.toHub.Load() }
 
 func (p *Placer) heavyRate(f *Flow) float64 {
 	if p.heldBack.Load() || p.crowded.Load() && !f.unrepaired {
@@ -227,7 +234,7 @@ func (p *Placer) Foresee(f *Flow, now mono.Time) {
 	}
 	if f.opens && p.heldBack.Load() && p.Rushed(now) && !f.established(now) {
 		f.CountBulk()
-	} else if f.early == 0 && (f.precious || now < p.crowdExpected.Get()) {
+	} else if f.early == 0 && (f.precious || p.ToHub() || now < p.crowdExpected.Get()) {
 		f.early, f.due = now.Add(heavyGrace), 0
 	}
 }

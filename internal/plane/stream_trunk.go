@@ -53,9 +53,9 @@ func (lw *legWindow) acknowledge(a *readAck) {
 
 // planRationed fills b with what the leg may send. It has a turn of some size, or with 0 has none.
 func (lw *legWindow) planRationed(b *plannedBatch, size int, now mono.Time) (next mono.Time) {
-	ration := lw.claim.Ration(now)
-	lw.claim.Class = lw.Classify(ration.InTurns)
-	lw.SetRank(lw.sender.lane.tunnel.plane.streams.out.Rank(lw.claim.Class, now))
+	ration, t := lw.claim.Ration(now), lw.sender.lane.tunnel
+	lw.claim.Class, lw.ToHub = lw.Classify(ration.InTurns), t.placer.ToHub()
+	lw.SetRank(t.plane.streams.out.Rank(lw.claim.Class, now))
 	lw.Trains.Follow(ration.Rate, ration.Train, ration.InTurns, size)
 	lw.SetCrowded(lw.streams().crowded.Load(), now)
 	next = lw.Plan(&b.Batch, lw.sender.mtu(), now)

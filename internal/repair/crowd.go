@@ -71,12 +71,14 @@ func (l *Leg) AwaitingTurn() int {
 }
 
 // room returns how much may leave now, or else when to ask again, as window.Controller.Room does.
-func (l *Leg) room(now mono.Time) (int, mono.Time) {
+func (l *Leg) room(now mono.Time) (room int, next mono.Time) {
 	if l.pacing == byTrains {
 		l.Trains.SetWaiting(true)
-		return l.Trains.Room(l.inFlight, now)
+		room, next = l.Trains.Room(l.inFlight, now)
+	} else {
+		room, next = l.Window.Room(l.inFlight, now)
 	}
-	return l.Window.Room(l.inFlight, now)
+	return min(room, l.opening(now)), next
 }
 
 // quantum returns how many bytes a stream may send in its turn.
@@ -109,7 +111,7 @@ func (l *Leg) passes(s *Stream, now mono.Time) bool {
 		return false
 	}
 	if s.end+uint64(s.waitingBytes) <= firstBytes && !l.Trains.Rationed() { // a whole crowd's would overflow its trunk
-		return l.Trains.Owed(now) <= 4*train.Longest
+		return l.Trains.Owed(now) <= 4*train.Longest && s.waitingBytes <= l.opening(now)
 	}
 	return s.kept.len() == 0 && s.waitingBytes <= messageBytes && l.Trains.Owed(now) <= l.Trains.Length()*3/2
 }

@@ -22,6 +22,8 @@ type Leg struct {
 	// Trains takes the place of Window in a crowd.
 	Trains train.Pacer
 	Path   underlay.Path
+	// ToHub says that the peer has so many others that a crowd may begin at any moment.
+	ToHub bool
 	// Wake asks for a call of Plan.
 	Wake func(now mono.Time)
 
@@ -35,6 +37,8 @@ type Leg struct {
 	favoured int
 	// held has those that wait for their Hold or their quota, or for its silence to end.
 	held []*subflow
+	// newcomers sums the widths of the streams that have begun since the last Ack.
+	newcomers int
 	// unasked is how many bytes have left since one asked for an acknowledgement.
 	unasked int
 
@@ -66,6 +70,9 @@ func (l *Leg) enlist(sub *subflow) {
 	if !sub.listed {
 		sub.listed = true
 		l.classes.note(sub.stream)
+		if sub.stream.end == 0 {
+			l.newcomers += sub.stream.width
+		}
 		if l.turns.push(sub); l.favours(sub) || l.goesFirst(sub.stream) {
 			l.promote(0)
 		}

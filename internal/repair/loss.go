@@ -84,6 +84,7 @@ func (g *gaps) sift(list *[]gap, acked ranges, now mono.Time, came func(flight))
 // It returns what is new, and the bytes that were cut off the ends of bursts, as Acks.Missed counts them.
 func (l *Leg) Acknowledge(a *wire.Ack, now mono.Time) (news window.Feedback, truncated int) {
 	l.hearRank(a.Rank)
+	l.answered(now)
 	if a.Stream != 0 {
 		for _, s := range l.Streams() {
 			if s.ID == a.Stream {

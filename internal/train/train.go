@@ -30,6 +30,8 @@ type Host struct {
 	waiting qos.Mix
 	// rate is the latest that any of them has found, for new ones to start from.
 	rate float64
+	// Trusted is until when the peer's last Ack says whether there is a crowd.
+	Trusted mono.Time
 }
 
 // Pacer is one leg's. It needs a Host, and then Start.

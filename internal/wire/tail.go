@@ -7,6 +7,9 @@ import (
 // A Tag is the number of a field of a Tail. Each is declared here, has a row in docs/protocol.md, and is never given another meaning.
 type Tag protowire.Number
 
+// TagHub is 1 from a host that has so many peers that their transfers, begun together, would overflow its paths.
+const TagHub Tag = 1
+
 // A Tail ends a Hello. It is a protobuf message, so a host skips the fields that it does not know, and keeps them for its successor.
 // An absent field reads as zero, which must mean what a host that lacks the feature does.
 //

@@ -10,6 +10,9 @@ import (
 // startSpan is how far apart jobs begin, that a farm's scheduler has started together.
 const startSpan = 20 * time.Millisecond
 
+// A render host's daemon gives TCP a larger first window toward a filer that is far. The reader's own leaves farWindow segments of it.
+const far, farWindow = 5 * time.Millisecond, 46
+
 // job is the progress of one of the plan's.
 type job struct {
 	plan.Job
@@ -28,6 +31,9 @@ func (f *farm) begin(j *job) {
 	j.open = min(f.Connections, len(j.Files))
 	for range j.open {
 		c := f.Connect(from, to, sim.TransferOptions{Route: f.route()})
+		if j.Put && !f.Bare && !from.Nebula && f.RoundTrip(j.Trunk()) >= far {
+			c.Sender.StartWith(farWindow)
+		}
 		j.connections = append(j.connections, c)
 		f.nextFile(j, c)
 	}

@@ -71,6 +71,9 @@ func NewSender(algorithm Algorithm, mss int, size int64, seed uint64, emit func(
 	return s
 }
 
+// StartWith gives it another first window, in segments, as a route may.
+func (s *Sender) StartWith(window int) { s.cwnd = window }
+
 // Close ends the transfer with the next segment that has not been sent.
 func (s *Sender) Close() {
 	s.size = min(s.size, int64(s.board.next+1)*int64(s.mss))
