@@ -56,7 +56,7 @@ func (lw *legWindow) planRationed(b *plannedBatch, size int, now mono.Time) (nex
 	ration, t := lw.claim.Ration(now), lw.sender.lane.tunnel
 	lw.claim.Class, lw.ToHub = lw.Classify(ration.InTurns), t.placer.ToHub()
 	lw.SetRank(t.plane.streams.out.Rank(lw.claim.Class, now))
-	lw.Trains.Follow(ration.Rate, ration.Train, ration.InTurns, size)
+	lw.Trains.Follow(ration.Rate, ration.Train, ration.InTurns, size, now)
 	lw.SetCrowded(lw.streams().crowded.Load(), now)
 	next = lw.Plan(&b.Batch, lw.sender.mtu(), now)
 	sent := b.Size()

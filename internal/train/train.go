@@ -54,11 +54,17 @@ type Pacer struct {
 
 // Follow puts a trunk's budget in place of the pacer's own estimate, until the next call. A rate of 0 is none, and the estimate goes on from the last.
 // The rate is for the whole Host. A leg that sends inTurns may send a turn's bytes, whatever it owes.
-func (p *Pacer) Follow(rate float64, longest int, inTurns bool, turn int) {
+func (p *Pacer) Follow(rate float64, longest int, inTurns bool, turn int, now mono.Time) {
+	if rate > 0 && !inTurns && !p.Rationed() { // a crowd has its first grants together, and must not answer each with a train at once
+		p.owed, p.sent = scatter(now)*float64(longest), now
+	}
 	if p.longest, p.inTurns, p.turn = longest, inTurns, turn; rate > 0 {
 		p.share.rate, p.share.began, p.Host.rate = max(rate, minRate), 0, max(rate, minRate)
 	}
 }
+
+// scatter returns a number from 0 to 1 that is unlike any other leg's, by Fibonacci hashing.
+func scatter(now mono.Time) float64 { return float64(uint64(now)*0x9e3779b97f4a7c15) / (1 << 64) }
 
 // Rationed reports whether it follows a budget.
 func (p *Pacer) Rationed() bool { return p.longest > 0 }

@@ -121,7 +121,7 @@ func (b *budget) step(l load, roundTrip time.Duration, by pacing, now mono.Time)
 			first *= gentleFirst
 		}
 		b.base = max(float64(l.hosts)*first, l.rate)
-		b.length = firstLength(b.base, by)
+		b.length = firstLength(b.base)
 		b.setRate(b.base, l)
 		if b.due(now) {
 			b.enter(starting, now)

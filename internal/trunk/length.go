@@ -18,13 +18,9 @@ const (
 	lateHosts = 0.005
 )
 
-// firstLength returns that of trains under a first rate, which is a low guess. Senders that are out of step would overflow the queues with long ones.
-func firstLength(rate float64, by pacing) float64 {
-	usual := min(max(rate*trainTime, leastUsual), longestTrain)
-	if by == sendersPace {
-		return usual
-	}
-	return max(usual, min(rate*trainTime*firstStretch, wholeTrain))
+// firstLength returns that of trains under a first rate, which is a low guess.
+func firstLength(rate float64) float64 {
+	return max(min(max(rate*trainTime, leastUsual), longestTrain), min(rate*trainTime*firstStretch, wholeTrain))
 }
 
 // fitTrains shortens them while they overflow a queue that is never long, or one that others keep full, or leave paths idle between long waits.
@@ -33,8 +29,10 @@ func (b *budget) fitTrains(target float64, by pacing, now mono.Time) {
 	usual := max(max(b.base, b.found)*trainTime, leastUsual)
 	shortenTo := func(least float64) { b.length = max(b.length*math.Exp(-0.15*b.part), min(b.length, least)) }
 	switch {
+	case b.state == starting && b.firstStart == hasty && by == sendersPace: // its rate is no longer a guess, and senders are out of step
+		b.length = max(b.length, usual)
 	case b.state == starting:
-		b.length = max(b.length, firstLength(b.base, by))
+		b.length = max(b.length, firstLength(b.base))
 	case b.state == landing:
 	case lossy && b.longest < target/2:
 		shortenTo(shortestTrain)
