@@ -26,9 +26,9 @@ type Record struct {
 	ecn      uint8 // as it was read
 	queued   mono.Time
 	offset   uint64 // set when its first byte is sent
-	// If it has tcp data, that begins at seq. fills is as in holes.
-	seq        uint32
-	tcp, fills bool
+	// If it has tcp data, that runs from seq to seqEnd. fills is as in holes, and original says that it ends with new bytes.
+	seq, seqEnd               uint32
+	tcp, fin, fills, original bool
 }
 
 // Copy makes a Record of p, which is s's packet or one cut from it. The segment size is as in a wire.PayloadHead.
@@ -49,8 +49,8 @@ func newRecord(s *offload.Super, b *Buffer, bytes []byte, segment int) Record {
 	binary.BigEndian.PutUint16(bytes, uint16(len(p)))
 	binary.BigEndian.PutUint16(bytes[2:], uint16(segment))
 	r := Record{buffer: b, bytes: bytes, segments: 1, width: s.SegmentLen(), ecn: packet.ECN(p)}
-	first, end := s.Sequence()
-	r.seq, r.tcp = first, first != end
+	r.seq, r.seqEnd = s.Sequence()
+	r.tcp, r.fin = r.seq != r.seqEnd, s.IsFin()
 	if segment != 0 {
 		r.segments = s.Segments()
 	}
@@ -101,6 +101,7 @@ type Stream struct {
 	waitingBytes int
 	queue        window.Queue
 	holes        holes
+	intact       intact
 	// strictUntil is when the congestionMemory of its last drop ends.
 	strictUntil mono.Time
 	// slowed is when tooDeep last said so.
@@ -131,6 +132,10 @@ func NewStream(id uint64, wait wire.Wait, share *Share, leg *Leg) *Stream {
 // A full queue drops the packet before r. The newest always arrives, so that TCP learns of the others' loss without a timeout.
 // A retry is spared too. The receiving program reads nothing without it, and each further try would wait out the queue again.
 func (s *Stream) Push(r Record, now mono.Time) bool {
+	if s.first().SendsTrains() && s.needless(&r) {
+		r.buffer.Release()
+		return false
+	}
 	if s.Empty() {
 		s.advanced = now
 	}
@@ -145,6 +150,7 @@ func (s *Stream) Push(r Record, now mono.Time) bool {
 	}
 	r.queued, s.width = now, max(s.width, r.width)
 	s.holes.queue(&r)
+	s.intact.take(&r)
 	s.waiting.push(r)
 	s.waitingBytes += len(r.bytes)
 	s.part = s.waitingBytes / len(s.subflows)
@@ -219,6 +225,7 @@ func (s *Stream) End() {
 func (s *Stream) shed(r Record, now mono.Time) {
 	s.strictUntil = now.Add(congestionMemory)
 	s.holes.dropped(&r)
+	s.intact.dropped(&r)
 	s.drop(r)
 }
 
