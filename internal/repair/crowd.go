@@ -15,6 +15,8 @@ const (
 	// TCP is slowed once its packets wait for deepWait. Sooner, its window would be too small when the crowd has gone.
 	deepWait  = time.Second
 	deepBytes = 512 << 10
+	// Each such signal stalls the reader for about that long. So a queue of under shallowBytes, as a first window is, gets none.
+	shallowBytes = 128 << 10
 	// shortWait is deepWait for a stream with more than deepBytes, or whose peer's share of memory is half full.
 	shortWait = 100 * time.Millisecond
 	// turnTime is how long a leg takes at most to serve all its streams, unless each has only one datagram a turn.
@@ -175,11 +177,11 @@ func (s *Stream) wholeWrites(room int) int {
 
 // tooDeep reports whether TCP must be slowed by the packet that is leaving a deep queue after a wait. It says so once in each two such waits.
 func (s *Stream) tooDeep(waited, rtt time.Duration, now mono.Time) bool {
-	limit := deepWait
+	limit, least := deepWait, shallowBytes
 	if s.waitingBytes > deepBytes || s.share.Fullness() > 0.5 {
-		limit = shortWait + rtt
+		limit, least = shortWait+rtt, messageBytes
 	}
-	if waited < limit || s.waitingBytes < messageBytes || now.Sub(s.slowed) < 2*(waited+rtt) {
+	if waited < limit || s.waitingBytes < least || now.Sub(s.slowed) < 2*(waited+rtt) {
 		return false
 	}
 	s.slowed = now
