@@ -174,7 +174,7 @@ func (m *Manager) Add(t, last *plane.Tunnel, peer Peer, waited time.Duration, no
 		return
 	}
 	k := newDriver(&m.host, t, peer, now)
-	if m.links[t] = k; len(m.links) == hubTunnels {
+	if m.links[t] = k; len(m.links) == crowdTunnels {
 		m.tellOfHub(now)
 	}
 	if old := m.links[last]; old != nil {

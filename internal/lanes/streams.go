@@ -10,12 +10,9 @@ import (
 	"laneway/internal/wire"
 )
 
-// A host with hubTunnels tells its peers that it is a hub.
-const hubTunnels = 32
-
-// tail returns that of the next Hello. A tunnel that has been told of a hub is not told otherwise, so that the count may waver.
+// tail returns that of the next Hello. A host with enough tunnels for a crowd is a hub. No peer is later told otherwise, so the count may waver.
 func (k *driver) tail() wire.Tail {
-	if len(k.host.drivers) < hubTunnels || !k.host.Streams {
+	if len(k.host.drivers) < crowdTunnels || !k.host.Streams {
 		return k.greeting.own.Tail
 	}
 	return wire.Tail{}.WithNumber(wire.TagHub, 1)

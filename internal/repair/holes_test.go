@@ -11,7 +11,7 @@ func (l *link) trickle(s *Stream, seq uint32) time.Duration {
 	start := l.now
 	for slices.ContainsFunc(s.waiting.all(), func(r Record) bool { return r.seq == seq }) {
 		l.arriveAll()
-		l.Trains.Follow(1e6, 4200, true, 1300)
+		l.Trains.Follow(1e6, 4200, true, 1300, 0)
 		l.send(500 * ms)
 	}
 	return l.now.Sub(start)
@@ -25,7 +25,7 @@ func TestWhatFillsAHoleDoesNotWaitOutADeepQueue(t *testing.T) {
 	}{"lost before the stream began": {first - size, true}, "sent again needlessly": {first, false}} {
 		l := newLink()
 		l.Trains.Host = &l.host
-		l.Trains.Follow(1e6, 4200, true, 0)
+		l.Trains.Follow(1e6, 4200, true, 0, 0)
 		l.SetCrowded(true, l.now)
 		s := l.stream(1, 0, 0)
 		s.slowed = l.now.Add(time.Hour) // so that it makes no hole of its own
@@ -55,7 +55,7 @@ func TestWhatFillsAHoleIsNotDroppedToSlowTCP(t *testing.T) {
 	const first, size, packets = 100_000, 1200, 20
 	l := newLink()
 	l.Trains.Host = &l.host
-	l.Trains.Follow(1e6, 4200, true, 0)
+	l.Trains.Follow(1e6, 4200, true, 0, 0)
 	l.SetCrowded(true, l.now)
 	s := l.stream(1, 0, 0)
 	s.Push(record(first, size), l.now)

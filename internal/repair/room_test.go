@@ -6,7 +6,7 @@ func TestAStreamThatIsFedDropsNothing(t *testing.T) {
 	const first, size, packets = 100_000, 1200, 40
 	l := newLink()
 	l.Trains.Host = &l.host
-	l.Trains.Follow(1e6, 4200, true, 0)
+	l.Trains.Follow(1e6, 4200, true, 0, 0)
 	l.SetCrowded(true, l.now)
 	s := l.stream(1, 0, 0)
 	for i := range packets {
@@ -18,7 +18,7 @@ func TestAStreamThatIsFedDropsNothing(t *testing.T) {
 	}
 	for s.waiting.len() > 0 {
 		l.arriveAll()
-		l.Trains.Follow(1e6, 4200, true, 1300)
+		l.Trains.Follow(1e6, 4200, true, 1300, 0)
 		s.Room(l.now)
 		l.send(500 * ms)
 	}
