@@ -17,7 +17,8 @@ type demand struct {
 	// transfers counts the heavy flows of large packets, and streamed the streams among them. heavy says that there are heavy flows of any kind, or a spread.
 	transfers, streamed int
 	heavy               bool
-	lastHeavy           mono.Time
+	// heavySince is 0 unless it is.
+	heavySince, lastHeavy mono.Time
 	// severalSince is since when there has been more than one transfer, or 0.
 	severalSince mono.Time
 	// extra is how many lanes have been added to the first, and replaced when the tunnel was found to be no longer primary.
@@ -64,6 +65,9 @@ func (k *driver) readLoads(now mono.Time) {
 	if d.severalSince = cmp.Or(d.severalSince, now); d.transfers < 2 {
 		d.severalSince = 0
 	}
+	if d.heavySince = cmp.Or(d.heavySince, now); !d.heavy {
+		d.heavySince = 0
+	}
 	if d.heavy || placer.Rushed(now) {
 		d.lastHeavy = now
 	}
@@ -89,12 +93,25 @@ func (k *driver) want(now mono.Time) (lanes int, until mono.Time) {
 		return 0, mono.Never
 	}
 	lanes = min(k.host.Count+d.extra, k.host.Limit)
-	if k.delay.thrift() > 0 && !k.host.Always && !d.spread && !d.striping.rushed && (!k.host.Stripe || d.transfers == 0) {
+	have, striped, rationed := int(k.greeting.own.Want), k.host.Stripe && d.transfers > 0, k.tunnel.Rationed(now)
+	switch {
+	case k.host.Always || d.spread || d.striping.rushed:
+	case k.awaitsHub(now), !striped && rationed && k.delay.needed() >= fullCrowdDelay:
+		lanes = min(lanes, have)
+	case !striped && (rationed || k.delay.thrift() > 0):
 		// A new lane's path is unproved, so a transfer on a lossy one waits for the base's failover, which proves the next.
 		lossy := k.lanes[0].loss() > k.manager.Tolerance()+k.share.usualLoss() || k.base().LossSuspected() || k.base().MayHaveFailed(now)
-		lanes = min(lanes, max(d.lanesByFlow(k.share.maySchedule() && k.delay.peer < crowdDelay && !lossy, now), int(k.greeting.own.Want)))
+		lanes = min(lanes, max(d.lanesByFlow(!rationed && k.share.maySchedule() && k.delay.peer < crowdDelay && !lossy, now), have))
 	}
 	return lanes, until
+}
+
+// awaitsHub reports whether the peer is a hub that has yet to say whether this tunnel's heavy flows are among a crowd's.
+// A whole crowd's lanes, and the proofs of their paths, would cost the trunk and the hosts as much as its first flights.
+// Hubs are too few to be a crowd.
+func (k *driver) awaitsHub(now mono.Time) bool {
+	since := cmp.Or(k.demand.heavySince, now)
+	return k.tunnel.Placer().ToHub() && !k.host.isHub() && k.delay.heardAt < since.Add(2*k.base().RTT.Min+hubCounts)
 }
 
 // lanesByFlow returns a lane for each transfer. Unless their paths are to be chosen,

@@ -16,6 +16,10 @@ const (
 	overrunDebt = 800 * time.Millisecond
 	// From a delay of crowdDelay, a host has so many busy peers that their flows fill its paths by chance.
 	crowdDelay = 60 * time.Millisecond
+	// From fullCrowdDelay they outnumber the paths that one tunnel's lanes could find, so a budget fills those with one lane each.
+	fullCrowdDelay = 2 * crowdDelay
+	// hubCounts is how long a hub takes to count a crowd that begins at once.
+	hubCounts = 100 * time.Millisecond
 	// delayLife is how long a peer is taken at its word. One that has reports to make repeats it each slowInterval.
 	delayLife = 3 * slowInterval
 	// Probe trains are trainDelays times the delay apart, which holds those of all a host's peers to about 30 a second.

@@ -10,9 +10,12 @@ import (
 	"laneway/internal/wire"
 )
 
-// tail returns that of the next Hello. A host with enough tunnels for a crowd is a hub. No peer is later told otherwise, so the count may waver.
+// isHub reports whether the host has enough tunnels for a crowd.
+func (h *host) isHub() bool { return len(h.drivers) >= crowdTunnels }
+
+// tail returns that of the next Hello. A peer that has been told of a hub is never told otherwise, so the count may waver.
 func (k *driver) tail() wire.Tail {
-	if len(k.host.drivers) < crowdTunnels || !k.host.Streams {
+	if !k.host.isHub() || !k.host.Streams {
 		return k.greeting.own.Tail
 	}
 	return wire.Tail{}.WithNumber(wire.TagHub, 1)
