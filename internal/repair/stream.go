@@ -297,6 +297,9 @@ func (s *Stream) take(b *Batch, sub *subflow, bytes, stride int, now mono.Time) 
 		burst := s.cut(b, run.From, min(run.To, run.From+limit), stride, mono.Never)
 		s.lost.remove(burst.Offset, burst.end())
 		sub.Leg.counts.Repaired += burst.Datagrams()
+		if sub.Leg.SendsTrains() && len(s.subflows) == 1 && s.hasWork() { // or a hub would grant its share to others
+			burst.Hint = wire.ChunkQueued
+		}
 		burst.spare = sub.Leg.Window.RepairsTwice()
 		if burst.spare {
 			s.twice.add(burst.Offset, burst.end())
