@@ -100,7 +100,9 @@ func (w *trunkWatch) followMove(now mono.Time) {
 	l := w.moving
 	answered := slices.DeleteFunc(slices.Clone(w.choices), func(p *path.Path) bool { return p.Answered < w.looked || p.InUse })
 	switch {
-	case now >= w.until || !slices.Contains(w.lanes, l) || !l.working(now):
+	case now >= w.until: // the queue may be a host's own, which probes only add to
+		w.moving, w.choices, w.looked = nil, nil, now.Add(slowInterval)
+	case !slices.Contains(w.lanes, l) || !l.working(now):
 		w.moving, w.choices = nil, nil
 	case len(answered) == 0:
 	case len(w.choices) == 1 && answered[0].Proved(now):
