@@ -56,7 +56,7 @@ Render hosts still had theirs. These are 900 hosts on a quiet 32-vCPU VM, three 
 | Calls in frames, p99 ms | 1,225, 681, 685 | 1,043, 931, 983 |
 | Stalled jobs in frames, of 1,788 | 53, 3, 1 | 19, 13, 12 |
 
-The times are within the noise, and the drops are not. So a peer was made to lose its route once its tunnel had met a crowd. At 900 hosts [that stalled the scenes](checks/night-with-bouts-timed.md#a-change-that-stalled-the-scenes), and it was taken out again. Crowds of uploads still pay.
+The times are within the noise, and the drops are not. So a peer was made to lose its route once its tunnel had met a crowd. At 900 hosts [that stalled the scenes](checks/night-with-bouts-timed.md#a-change-that-stalled-the-scenes), and it was taken out again. Uploads to a hub now [open with a usual window](waves.md), whatever their route.
 
 ## The result
 
