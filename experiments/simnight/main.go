@@ -75,6 +75,7 @@ func command() *cobra.Command {
 	f.DurationVar(&n.Wait, "wait", 0, "each render host's daemon waits about this long for a core, over and over")
 	f.DurationVar(&n.Stagger, "stagger", 0, "jobs begin up to so far apart")
 	f.DurationVar(&n.Skew, "skew", 0, "the last path is this much longer than the first, each way")
+	f.IntVar(&n.Slow, "slow", 0, "paths of each trunk that have a tenth of their rate, which the limit ignores")
 	f.Float64Var(&n.SiteCap, "cap", 0, "each site's hosts share a cap of this share of each trunk, which the limit ignores")
 	f.BoolVar(&n.Guests.Artist, "artist", false, "an artist exchanges 4 Mbit/s of UDP with the first filer")
 	f.BoolVar(&n.Guests.Rush, "rush", false, "one more connection runs from a second into each phase until half of the jobs are done")

@@ -23,8 +23,8 @@ import (
 
 const (
 	authorityPort = 4280
-	// A slow path has slowShare of its rate, and an overloaded host's daemon overloadedShare of a core.
-	slowShare, overloadedShare = 0.1, 0.01
+	// An overloaded host's daemon has overloadedShare of a core.
+	overloadedShare = 0.01
 	// summariesTime is how long hosts take to notice that they are quiet, and to say so after their next sync.
 	summariesTime = 2*protocol.PollTime + 3*time.Second
 )
@@ -54,7 +54,7 @@ func (o Options) checkTrouble() error {
 // slowed returns the rate of a trunk's path. Those that die are the first, and the slow ones the last.
 func (o Options) slowed(t plan.Trunk, path int, rate float64) float64 {
 	if t.From+t.To == 1 && path >= o.Farm.Paths-o.SlowPaths {
-		return slowShare * rate
+		return plan.SlowShare * rate
 	}
 	return rate
 }

@@ -53,6 +53,8 @@ type Night struct {
 	Stagger time.Duration
 	// Skew is how much longer a trunk's last path is than its first, each way.
 	Skew time.Duration
+	// Slow is how many of each trunk's last paths have plan.SlowShare of their rate. The limit does not allow for them.
+	Slow int
 
 	Guests Guests
 	// SiteCap, if set, is the share of each trunk that its sending site may use. The limit does not allow for it.
@@ -120,6 +122,9 @@ func (f *farm) buildNetwork() {
 		var links []sim.Link
 		for i, rate := range f.Rates(t) {
 			delay := f.RoundTrip(t)/2 + f.Skew*time.Duration(i)/time.Duration(max(1, f.Paths-1))
+			if i >= f.Paths-f.Slow {
+				rate *= plan.SlowShare
+			}
 			links = append(links, sim.Link{Rate: rate, Delay: delay, Jitter: f.Jitter, Queue: f.QueueOf(t), Loss: f.Loss})
 		}
 		f.trunks[t] = &trunk{sim.NewTrunk(links), links}

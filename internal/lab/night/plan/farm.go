@@ -40,6 +40,9 @@ type Farm struct {
 	Connections int           `json:"connections"` // the most that one job uses at once
 }
 
+// SlowShare is the part of its rate that a slow path has.
+const SlowShare = 0.1
+
 // Default returns the night at full size.
 func Default(seed uint64) Farm {
 	return Farm{
