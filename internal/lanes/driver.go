@@ -146,7 +146,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 	expiry, streamEnd := k.manager.Expire(now), k.senderWatch.watchStream(now)
 	next := min(expiry, k.senderWatch.showAddress(now), k.endPings(now), k.negotiate(now), k.keepalives.keepLanesAlive(now), k.failover.manage(now))
 	k.watchRelay(now)
-	if k.trunkWatch.locate(now); k.tunnel.Rationed(now) {
+	if k.trunkWatch.locate(now); k.trunkWatch.follow(now) {
 		k.scheduler = nil
 		k.trunkWatch.balance(now)
 	} else {

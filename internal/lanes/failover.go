@@ -46,7 +46,8 @@ func (f *failover) check(l *lane, now mono.Time) {
 		f.manager.Carried(f.share.total.sent, f.share.total.lost)
 	}
 	tolerance := f.manager.Tolerance()
-	if l.load.Bulk > 0 {
+	rationed := l.load.Streams > 0 && f.tunnel.Rationed(now)
+	if l.load.Bulk > 0 && !rationed {
 		tolerance += f.share.usualLoss()
 	}
 	lossier := func(other *lane) bool { return other.recentLost > l.recentLost && other.loss() > l.loss() }
@@ -60,6 +61,9 @@ func (f *failover) check(l *lane, now mono.Time) {
 		l.SetOverrun(now.Add(slowInterval))
 	}
 	mishap := now < f.demand.crowdedUntil && l.lostATrainOrTwo()
+	if rationed { // its trunk knows what a sound path loses
+		mishap = l.dropped && !l.Window().Lossy
+	}
 	crowded := l.load.Bulk > 1 && slices.ContainsFunc(f.lanes, explains) // so there are more transfers than lanes
 	if crowded || f.repairsCommonLoss(l) {
 		p.Excuse(now)
@@ -313,11 +317,7 @@ func (f *failover) leave(l *lane, to *path.Path, since, now mono.Time) {
 	// the oldest is stallDrain overdue, and in any case for longer the more its delay has varied.
 	l.AwaitUntil(l.unacked.oldest(l.settled, now).Add(min(from.RTT.Min, path.InitialRTT) + stallDrain))
 	f.migrate(l, to, string(fault), min(4*from.RTT.Variation, path.MaxAckDelay), now)
-	// A trunk's budget overflows queues while it competes. Such a path is sound, and the crowd must go on spreading over it.
-	overflowed := fault == path.Lossy && f.tunnel.Rationed(now) && from.RTT.Smoothed > from.RTT.Min+3*path.StandingQueue/2
-	if !overflowed {
-		f.host.faultyPaths.found(now)
-	}
+	f.host.faultyPaths.found(now)
 	if fault == path.Lossy {
 		f.host.lossyPaths.found(now)
 	}
@@ -329,8 +329,8 @@ func (f *failover) leave(l *lane, to *path.Path, since, now mono.Time) {
 		if other.path != nil && other.outstanding() == 0 && other.path.Answered < since {
 			other.path.MarkPotentiallyFailed()
 		}
-		// A lossy path answers most such probes. Flows would find those of the idle lanes one after another.
-		if fault == path.Lossy && other != l && other.path != nil && other.outstanding() == 0 && !other.path.Proved(now) && (now.Sub(other.movedAt) > path.ProofLife || !other.path.AnsweredRun()) {
+		// A lossy path answers most such probes. Flows would find those of the idle lanes one after another, unless a budget's trains are repaired meanwhile.
+		if fault == path.Lossy && !f.tunnel.Rationed(now) && other != l && other.path != nil && other.outstanding() == 0 && !other.path.Proved(now) && (now.Sub(other.movedAt) > path.ProofLife || !other.path.AnsweredRun()) {
 			other.path.SuspectLoss(1)
 		}
 		// A narrow path answers short probes, so each lane is checked at full size, as after a loss of its own.

@@ -22,16 +22,16 @@ func (pv *prover) worthTheRisk(l *lane, now mono.Time) bool {
 
 // prove sends what a path must answer to be Proved, unless the last try has yet to be judged.
 func (pv *prover) prove(p *path.Path, why path.Priority, now mono.Time) {
-	pv.proveAt(p, pv.mtu.size(), why, now)
+	pv.proveAt(p, path.ProofRun, pv.mtu.size(), why, now)
 }
 
-func (pv *prover) proveAt(p *path.Path, size int, why path.Priority, now mono.Time) {
+func (pv *prover) proveAt(p *path.Path, run, size int, why path.Priority, now mono.Time) {
 	budget := pv.host.Budget
-	if p.Proving(now) || !budget.Spend(why, 1, size, now) || !budget.Spend(path.Handshake, path.ProofRun, 0, now) {
+	if p.Proving(now) || !budget.Spend(why, 1, size, now) || !budget.Spend(path.Handshake, run, 0, now) {
 		return
 	}
 	pv.probe(p, wire.Probe{}, 0, now) // which tells the scheduler of the path's delay now
-	for range path.ProofRun - 1 {
+	for range run - 1 {
 		pv.sendProof(p, 0, now)
 	}
 	pv.sendProof(p, size, now)

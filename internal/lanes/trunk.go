@@ -35,6 +35,8 @@ type trunkWatch struct {
 	// place was last told at located.
 	place   trunk.Place
 	located mono.Time
+	// rationed is since when a budget has limited its transfers, or 0.
+	rationed mono.Time
 	// The lanes' weights were last looked at then.
 	looked mono.Time
 	// moving is nil, or the lane that is to take one of choices by until. They were probed at looked, and the one that is left is being proved.
@@ -58,7 +60,23 @@ func (w *trunkWatch) locate(now mono.Time) {
 	}
 }
 
-// balance moves one lane at a time off a crowded path. It waits after any tunnel has found a faulty one, which is then the emptiest.
+// follow reports whether a budget limits the tunnel's transfers. A crowd's first flights overflow every path, which is no fault of any.
+func (w *trunkWatch) follow(now mono.Time) bool {
+	if !w.tunnel.Rationed(now) {
+		w.rationed, w.manager.Shared = 0, 0
+		return false
+	}
+	if w.rationed = cmp.Or(w.rationed, now); now.Sub(w.rationed) < slowStartLoss {
+		for _, l := range w.lanes {
+			if l.recentLost = 0; l.path != nil {
+				l.path.Excuse(now)
+			}
+		}
+	}
+	return true
+}
+
+// balance moves one lane at a time off a crowded path. It also passes on what the trunk loses.
 func (w *trunkWatch) balance(now mono.Time) {
 	if w.moving != nil {
 		w.followMove(now)
@@ -70,9 +88,14 @@ func (w *trunkWatch) balance(now mono.Time) {
 	}
 	w.looked = now
 	i := slices.IndexFunc(w.lanes, func(l *lane) bool {
-		return l.load.Bulk > 0 && l.working(now) && w.host.Rand.Float64() < movesPerSecond(l.Window())*span.Seconds()
+		if l.load.Bulk == 0 || !l.working(now) {
+			return false
+		}
+		standing := l.Window().Standing
+		w.manager.Shared += path.Gain(span, slowInterval/2) * (standing.TrunkLoss - w.manager.Shared)
+		return w.host.Rand.Float64() < movesPerSecond(standing)*span.Seconds()
 	})
-	if i < 0 || w.host.faultyPaths.recent(now) {
+	if i < 0 {
 		return
 	}
 	w.pairs.prepareDraw(now)
@@ -88,16 +111,17 @@ func (w *trunkWatch) balance(now mono.Time) {
 }
 
 // movesPerSecond is 0 for an urgent lane. It is what crowds its path, so it is the others that leave.
-func movesPerSecond(w plane.Window) float64 {
+func movesPerSecond(w trunk.Standing) float64 {
 	if w.Weight >= 1 || w.Class == qos.Urgent {
 		return 0
 	}
 	return max(moveRate*(-math.Log(w.Weight)-moveBelow), exploreRate)
 }
 
-// followMove proves the choice that is the first to answer, and then takes it.
+// followMove proves the choice that is the first to answer, and then takes it. A lossy path that others have left is the emptiest, so
+// the proof is long after any tunnel has found one.
 func (w *trunkWatch) followMove(now mono.Time) {
-	l := w.moving
+	l, wary := w.moving, w.host.lossyPaths.recent(now)
 	answered := slices.DeleteFunc(slices.Clone(w.choices), func(p *path.Path) bool { return p.Answered < w.looked || p.InUse })
 	switch {
 	case now >= w.until: // the queue may be a host's own, which probes only add to
@@ -105,12 +129,16 @@ func (w *trunkWatch) followMove(now mono.Time) {
 	case !slices.Contains(w.lanes, l) || !l.working(now):
 		w.moving, w.choices = nil, nil
 	case len(answered) == 0:
-	case len(w.choices) == 1 && answered[0].Proved(now):
+	case len(w.choices) == 1 && answered[0].Proved(now) && (!wary || answered[0].AnsweredLongRun()):
 		w.migrate(l, answered[0], reasonCrowded, l.drain(), now)
 		w.host.stats.Searches++
 		w.moving, w.choices = nil, nil
 	default:
 		w.choices = append(w.choices[:0], slices.MinFunc(answered, func(a, b *path.Path) int { return cmp.Compare(a.RTT.Latest, b.RTT.Latest) }))
-		w.prover.prove(w.choices[0], path.Trial, now)
+		run := path.ProofRun
+		if wary {
+			run = path.LossFreeRun
+		}
+		w.prover.proveAt(w.choices[0], run, w.mtu.size(), path.Trial, now)
 	}
 }

@@ -292,7 +292,7 @@ func (pc *pairChooser) moveTo(pr *candidates.Pair, lossy bool, now mono.Time) bo
 		if pc.cheaper(p.Route) {
 			pc.prover.prove(p, path.Handshake, now)
 		} else if pc.compareLink(p, now) != path.Worse { // a backup may be metered
-			pc.prover.proveAt(p, pc.sizeOn(p), path.Handshake, now) // as packets that are cut do better than lost ones
+			pc.prover.proveAt(p, path.ProofRun, pc.sizeOn(p), path.Handshake, now) // as packets that are cut do better than lost ones
 		}
 	}
 	stable = slices.DeleteFunc(stable, func(p *path.Path) bool { return !p.AnsweredRun() || !pc.cheaper(p.Route) }) // which may lose probes of any size

@@ -221,7 +221,7 @@ func (m *Manager) replaceFailed() (moved bool) {
 		m.do(Action{Kind: Measure, Path: m.tried[i]})
 	}
 	// What passed before the latest of them fell silent may have died with it.
-	latest, run := mono.Time(0), lossFreeRun
+	latest, run := mono.Time(0), LossFreeRun
 	for _, lane := range failed {
 		latest, run = max(latest, m.probedSince[v.Lanes[lane]]), min(run, m.runToReplace(v.Lanes[lane]))
 	}
@@ -257,7 +257,7 @@ func (m *Manager) replace(lane, run int) (moved bool) {
 
 // baseOutdoes reports whether the flows on a lossy path would be better off on the base, which has shown what a spare must.
 func (m *Manager) baseOutdoes(p *Path) bool {
-	return p.fault == Lossy && p.waiting != 0 && !p.RTT.Queued() && m.base().run > lossFreeRun
+	return p.fault == Lossy && p.waiting != 0 && !p.RTT.Queued() && m.base().run > LossFreeRun
 }
 
 // foundNoBetter reports whether a search is over. Its last wide round has half of its paths, which need time to answer, be screened and be validated.

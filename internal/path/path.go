@@ -193,6 +193,9 @@ func (p *Path) Awaited() bool { return p.newest != p.probes }
 // AnsweredRun reports whether its present run of answers is as long as a ProofRun.
 func (p *Path) AnsweredRun() bool { return p.run >= ProofRun }
 
+// AnsweredLongRun is the same for a LossFreeRun.
+func (p *Path) AnsweredLongRun() bool { return p.run > LossFreeRun }
+
 // Proving reports whether it is too soon for another ProofRun, as the last may yet be found to have lost a probe.
 func (p *Path) Proving(now mono.Time) bool { return now.Sub(p.proofSent) <= p.RTT.PTO() }
 

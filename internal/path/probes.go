@@ -41,6 +41,8 @@ type Probes struct {
 	Record *Record
 	// Jitter is how much of a rise in some path's round trip is taken for no queue that drops probes in bursts.
 	Jitter time.Duration
+	// Shared is the loss that the peer's trunk is known to have on its paths as a whole.
+	Shared float64
 
 	sent  []Probe // in order
 	first uint32  // one less than the ID of sent[0]
@@ -60,7 +62,7 @@ type Probes struct {
 // Tolerance returns the loss above which a path to this peer is worse than the best of the others.
 // Where most paths are lossy so is their mean, which therefore counts only while none is known to beat it.
 func (ps *Probes) Tolerance() float64 {
-	return tolerance(ps.Record.leastLoss(ps.usual, ps.Jitter, ps.heard))
+	return tolerance(max(ps.Shared, ps.Record.leastLoss(ps.usual, ps.Jitter, ps.heard)))
 }
 
 // OwnProbes returns how many probes go on a potentially failed path in each round.
@@ -70,9 +72,9 @@ func (ps *Probes) OwnProbes() int { return ownProbes(ps.byChance()) }
 // that shows any loss on spares, the link's record stands for how much.
 func (ps *Probes) byChance() float64 {
 	if ps.usual <= FairLoss {
-		return ps.usual
+		return max(ps.usual, ps.Shared)
 	}
-	return max(ps.usual, ps.linkLoss)
+	return max(ps.usual, ps.linkLoss, ps.Shared)
 }
 
 // Carried notes what some paths have lately lost of some data. The usual loss is no more than that may be by chance.

@@ -6,9 +6,9 @@ import (
 	"laneway/internal/mono"
 )
 
-// lossFreeRun probes in a row must be answered on a path for it to replace a lossy one. Where every
+// LossFreeRun probes in a row must be answered on a path for it to replace a lossy one. Where every
 // path loses 30%, thousands of spares are tried in some minutes, and one in 400,000 passes.
-const lossFreeRun = 36
+const LossFreeRun = 36
 
 // commonLossRun takes its place once spares are known to lose much, as searches then never end. One in 30 million passes.
 const commonLossRun = 48
@@ -23,17 +23,17 @@ func (m *Manager) runToReplace(p *Path) int {
 	case m.view.Migrating:
 		return 0
 	case p.fault == Lossy || p.fault == Narrow && m.view.Guessed:
-		return lossFreeRun
+		return LossFreeRun
 	case m.trial.probes >= maxBatches*batchLength:
 		return 0
 	}
 	return p.Caution * (batchLength - 1)
 }
 
-// runOf returns what a run comes to on one path. Where all lose 10%, one in 50 answers a lossFreeRun, which must not be a backup.
+// runOf returns what a run comes to on one path. Where all lose 10%, one in 50 answers a LossFreeRun, which must not be a backup.
 func (m *Manager) runOf(p *Path, run int) int {
 	switch {
-	case run != lossFreeRun:
+	case run != LossFreeRun:
 	case m.view.Costlier != nil && m.view.Costlier(p):
 		return losslessRun
 	case m.usual > 2*FairLoss:
@@ -68,7 +68,7 @@ func (m *Manager) spares(lane int, since mono.Time, run int) []*Path {
 
 // makeSpares validates paths, so that n will be spares or on trial in this round. Each round tries more than the last.
 func (m *Manager) makeSpares(n, lane int, since mono.Time, run int, search *Search, why Priority) {
-	if run == lossFreeRun && m.thorough() { // lossy paths answer too, so the trials must widen as the rounds do
+	if run == LossFreeRun && m.thorough() { // lossy paths answer too, so the trials must widen as the rounds do
 		n += 1<<min(search.Rounds, wideRounds) - 1
 	} else {
 		n += search.Rounds - 1

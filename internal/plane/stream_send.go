@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"laneway/internal/mono"
-	"laneway/internal/qos"
 	"laneway/internal/repair"
 	"laneway/internal/trunk"
 	"laneway/internal/window"
@@ -213,16 +212,14 @@ type Window struct {
 	window.Controller
 	Open     bool
 	InFlight int
-	// Weight is as in trunk.Claim.
-	Weight float64
-	Class  qos.Class
+	trunk.Standing
 	// Repaired counts the datagrams that all the lane's legs have sent in place of lost ones.
 	Repaired uint64
 }
 
 // Window may be called from any goroutine.
 func (l *Lane) Window() Window {
-	w, main := Window{Weight: 1, Repaired: l.traffic.repaired.Load()}, l.tx.Load()
+	w, main := Window{Standing: trunk.Standing{Weight: 1}, Repaired: l.traffic.repaired.Load()}, l.tx.Load()
 	if main == nil {
 		return w
 	}
@@ -230,8 +227,7 @@ func (l *Lane) Window() Window {
 	defer l.tunnel.peer.streams.mu.Unlock()
 	for _, s := range append([]*sender{main}, main.others()...) {
 		if lw := s.window.Load(); lw != nil && (!w.Open || lw.Window.Rate() > w.Rate()) {
-			w.Controller, w.Open, w.InFlight, w.Weight = lw.Window, true, lw.InFlight(), lw.claim.Weight()
-			w.Class = lw.claim.Class
+			w.Controller, w.Open, w.InFlight, w.Standing = lw.Window, true, lw.InFlight(), lw.claim.Standing()
 		}
 	}
 	return w

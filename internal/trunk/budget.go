@@ -259,11 +259,8 @@ func (b *budget) setRate(rate float64, l load) {
 func (b *budget) trainGap() float64 { return float64(b.train) / max(b.share, 1) }
 
 func (b *budget) grant() wire.Grant {
-	g := wire.Grant{Rate: b.share, Train: b.train, Queue: seconds(b.queue), Overflow: b.overflow, Idle: b.idle}
-	if b.state == competing && b.gaining {
-		g.Overflow, g.Contested = b.loss, true
-	}
-	return g
+	contested := b.state == competing && b.gaining
+	return wire.Grant{Rate: b.share, Train: b.train, Queue: seconds(b.queue), Overflow: b.overflow, Idle: b.idle, Loss: b.loss, Contested: contested}
 }
 
 func square(x float64) float64 { return x * x }

@@ -54,16 +54,32 @@ type Claim[T any] struct {
 	// late is by how much its last sample waited longer than the mean. One that follows it may be later by mostExcess.
 	late float64
 	// heard is when its last sample came, and tally what has been reported since. share is what it then went by.
-	heard mono.Time
-	tally tally
-	share wire.Grant
-	floor floor
+	heard  mono.Time
+	tally  tally
+	share  wire.Grant
+	floor  floor
+	excess excessLoss
 	// sure is about the chance that floor has had a sample from an empty path.
 	sure float64
 }
 
 // Weight returns by what factor the queue on the leg's path has changed its share. One far below 1 would do better on another.
 func (c *Claim[T]) Weight() float64 { return math.Exp(c.logWeight) }
+
+// Standing is how a leg fares among its trunk's.
+type Standing struct {
+	// Weight and Class are as in Claim.
+	Weight float64
+	Class  qos.Class
+	// TrunkLoss is the share that all of them lose. Lossy says that this one keeps losing much more.
+	TrunkLoss float64
+	Lossy     bool
+}
+
+// Standing returns the leg's.
+func (c *Claim[T]) Standing() Standing {
+	return Standing{c.Weight(), c.Class, c.share.Loss, c.excess.lossy()}
+}
 
 // Ration is how a leg sends under a budget. The zero Ration is none.
 type Ration struct {
@@ -111,7 +127,7 @@ func (t *Table[T]) Heard(c *Claim[T], f Feedback, now mono.Time) (shift time.Dur
 		p.delays.record(f.Sample, f.Unread, now)
 	}
 	if c.tally.add(news); !p.Rationed(now) {
-		c.tally, c.logWeight, c.sure = tally{}, 0, c.sure+(1-c.sure)*usualIdle
+		c.tally, c.logWeight, c.excess, c.sure = tally{}, 0, 0, c.sure+(1-c.sure)*usualIdle
 		return 0
 	}
 	tr := p.crowded(now)
@@ -140,20 +156,23 @@ func (c *Claim[T]) balance(share wire.Grant, s window.Sample, now mono.Time) flo
 	queue := (c.queue(s) + hidden).Seconds()
 	late := min(queue-share.Queue.Seconds(), max(0, c.late)+mostExcess)
 	c.late = late
-	cut := c.tally.truncated
+	cut, usualCut := c.tally.truncated, share.Overflow
 	if share.Contested { // to go by delay would leave the rivals their paths
-		cut = c.tally.lost
+		cut, usualCut = c.tally.lost, share.Loss
 		if late = idlePrice * share.Idle; queue < emptyQueue.Seconds() {
 			late -= idlePrice
 		}
 	}
 	sent := float64(c.tally.acked + c.tally.lost)
-	overflow := (float64(cut) - share.Overflow*sent) / max(float64(share.Train), sent)
+	overflow := (float64(cut) - usualCut*sent) / max(float64(share.Train), sent)
 	price := late + min(max(lossPrice*overflow, -mostExcess/2), mostLoss) + weightPull*math.Asinh(c.logWeight)
 
 	gap := min(now.Sub(c.heard), longestWait).Seconds()
 	lag := s.RTT.Seconds() + gap + leastLag
 	c.logWeight = min(max(c.logWeight-weightGain*price*gap/(lag*lag), leastWeight), mostWeight)
+	if c.excess.add(c.tally, share.Loss); c.excess.lossy() { // others leave such a path, and the last would be given all of it
+		c.logWeight = min(c.logWeight, 0)
+	}
 	c.heard, c.tally, c.share, c.sure = now, tally{}, share, c.sure+(1-c.sure)*min(2*share.Idle, 0.5)*min(1, sureLags*gap/lag)
 	return late * gap / lag
 }

@@ -14,12 +14,14 @@ type Grant struct {
 	// Queue is the mean wait of the crowd's trains. Overflow is the share of their bytes that is cut off them, and Idle that of trains which do not wait.
 	Queue          time.Duration
 	Overflow, Idle float64
-	// Contested says that the crowd is competing with others' traffic, so that a long queue is no reason to leave a path. Overflow then counts all loss.
+	// Loss is the share that is lost for any reason.
+	Loss float64
+	// Contested says that the crowd is competing with others' traffic, so that a long queue is no reason to leave a path.
 	Contested bool
 }
 
 const (
-	grantLen = 12
+	grantLen = 14
 	// A Grant's rate is sent in rateUnit, and its queue in queueUnit.
 	rateUnit, queueUnit = 16, 16 * time.Microsecond
 )
@@ -31,7 +33,7 @@ func (g Grant) append(b []byte) []byte {
 	be := binary.BigEndian
 	b = be.AppendUint32(b, uint32(min(math.Ceil(g.Rate/rateUnit), math.MaxUint32)))
 	b = be.AppendUint16(be.AppendUint16(b, g.packedTrain()), uint16(min(g.Queue/queueUnit, math.MaxUint16)))
-	return appendShare(appendShare(b, g.Overflow), g.Idle)
+	return appendShare(appendShare(appendShare(b, g.Overflow), g.Idle), g.Loss)
 }
 
 // packedTrain has Contested in its lowest bit.
@@ -52,7 +54,7 @@ func (c *cursor) grant() Grant {
 	if len(c.rest) < grantLen {
 		return Grant{}
 	}
-	g := Grant{float64(c.u32()) * rateUnit, int(c.u16()), time.Duration(c.u16()) * queueUnit, c.share(), c.share(), false}
+	g := Grant{float64(c.u32()) * rateUnit, int(c.u16()), time.Duration(c.u16()) * queueUnit, c.share(), c.share(), c.share(), false}
 	g.Train, g.Contested = g.Train&^1, g.Train&1 != 0
 	if g.Rate == 0 {
 		return Grant{}

@@ -10,7 +10,7 @@ import (
 func TestAGrantFollowsAnAckThatReadsTheSameWithoutIt(t *testing.T) {
 	plain := sampleAck.Append(nil)
 	granted, got := sampleAck, Ack{}
-	granted.Grant = Grant{Rate: 320_000, Train: 15400, Queue: 6400 * time.Microsecond, Overflow: 1, Idle: 0.2, Contested: true}
+	granted.Grant = Grant{Rate: 320_000, Train: 15400, Queue: 6400 * time.Microsecond, Overflow: 1, Idle: 0.2, Loss: 0.4, Contested: true}
 	b := granted.Append(nil)
 	if err := got.Parse(b); err != nil || got.Grant != granted.Grant || string(b[:len(plain)]) != string(plain) {
 		t.Errorf("%x was read as %+v: %v", b, got, err)
