@@ -54,7 +54,7 @@ func (k *driver) join() {
 	k.mtuSearch = mtuSearch{env: &k.env}
 	k.prover = prover{env: &k.env}
 	k.frameProber = frameProber{env: &k.env, prover: &k.prover}
-	k.failover = failover{env: &k.env, mtuSearch: &k.mtuSearch, pairs: &k.pairs, prover: &k.prover, puncher: &k.puncher, senderWatch: &k.senderWatch}
+	k.failover = failover{env: &k.env, mtuSearch: &k.mtuSearch, pairs: &k.pairs, prover: &k.prover, puncher: &k.puncher, senderWatch: &k.senderWatch, trunkWatch: &k.trunkWatch}
 	k.survey = survey{env: &k.env, pairs: &k.pairs, prover: &k.prover, puncher: &k.puncher}
 	k.trunkWatch = trunkWatch{env: &k.env, pairs: &k.pairs, prover: &k.prover}
 	k.reporter = reporter{env: &k.env, puncher: &k.puncher, survey: &k.survey}

@@ -20,6 +20,7 @@ type failover struct {
 	prover      *prover
 	puncher     *puncher
 	senderWatch *senderWatch
+	trunkWatch  *trunkWatch
 
 	// reset is when HeardReset last counted, and resumes when the pause that followed ends.
 	reset, resumes mono.Time
@@ -62,7 +63,7 @@ func (f *failover) check(l *lane, now mono.Time) {
 	}
 	mishap := now < f.demand.crowdedUntil && l.lostATrainOrTwo()
 	if rationed { // its trunk knows what a sound path loses
-		mishap = l.dropped && !l.Window().Lossy
+		mishap = f.trunkWatch.mayMendLoss() || l.dropped && !l.Window().Lossy
 	}
 	crowded := l.load.Bulk > 1 && slices.ContainsFunc(f.lanes, explains) // so there are more transfers than lanes
 	if crowded || f.repairsCommonLoss(l) {
@@ -330,7 +331,7 @@ func (f *failover) leave(l *lane, to *path.Path, since, now mono.Time) {
 			other.path.MarkPotentiallyFailed()
 		}
 		// A lossy path answers most such probes. Flows would find those of the idle lanes one after another, unless a budget's trains are repaired meanwhile.
-		if fault == path.Lossy && !f.tunnel.Rationed(now) && other != l && other.path != nil && other.outstanding() == 0 && !other.path.Proved(now) && (now.Sub(other.movedAt) > path.ProofLife || !other.path.AnsweredRun()) {
+		if fault == path.Lossy && !f.tunnel.Rationed(now) && other != l && other.path != nil && other.outstanding() == 0 && !other.path.Proved(now) && (now.Sub(other.movedAt) > path.ProofLife || !other.path.AnsweredRun(path.ProofRun)) {
 			other.path.SuspectLoss(1)
 		}
 		// A narrow path answers short probes, so each lane is checked at full size, as after a loss of its own.

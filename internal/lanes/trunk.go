@@ -20,10 +20,14 @@ const (
 	reasonCrowded = "crowded path"
 	// A lane moves moveRate times a second, for each factor of e by which its weight is below e to the power of -moveBelow.
 	moveRate, moveBelow = 5, 0.2
-	// Any whose weight is below 1 moves at least exploreRate times a second, as no weight shows a path that nobody uses.
-	exploreRate = 0.3
+	// Any whose weight is below 1 moves once in exploreBits, up to exploreRate times a second, as no weight shows a path that nobody uses.
+	exploreBits, exploreRate = 12e6, 0.3
 	// moveChoices paths are probed for one move.
 	moveChoices = 4
+	// No lane returns to the last leftPaths.
+	leftPaths = 6
+	// So many moves are made for loss, before it calls for a search.
+	mendingMoves = 3
 )
 
 // trunkWatch is a tunnel's part in its trunk.
@@ -39,9 +43,20 @@ type trunkWatch struct {
 	rationed mono.Time
 	// The lanes' weights were last looked at then.
 	looked mono.Time
-	// moving is nil, or the lane that is to take one of choices by until. They were probed at looked, and the one that is left is being proved.
-	moving  *lane
+	// move is nil unless one began then. retry spaces out those that find no path, or only another lossy one.
+	move  *trunkMove
+	retry path.Backoff
+	// left has the last paths that lanes have moved off.
+	left []plane.Path
+}
+
+// trunkMove is a lane that is to take one of some paths by a time.
+type trunkMove struct {
+	lane *lane
+	why  string
+	// choices have each been probed once. The one that is left must answer a run of probes, if that is not 0.
 	choices []*path.Path
+	run     int
 	until   mono.Time
 }
 
@@ -76,9 +91,9 @@ func (w *trunkWatch) follow(now mono.Time) bool {
 	return true
 }
 
-// balance moves one lane at a time off a crowded path. It also passes on what the trunk loses.
+// balance moves one lane at a time off a crowded or lossy path. It also passes on what the trunk loses.
 func (w *trunkWatch) balance(now mono.Time) {
-	if w.moving != nil {
+	if w.move != nil {
 		w.followMove(now)
 		return
 	}
@@ -87,58 +102,92 @@ func (w *trunkWatch) balance(now mono.Time) {
 		return
 	}
 	w.looked = now
-	i := slices.IndexFunc(w.lanes, func(l *lane) bool {
+	for _, l := range w.lanes {
 		if l.load.Bulk == 0 || !l.working(now) {
-			return false
+			continue
 		}
 		standing := l.Window().Standing
 		w.manager.Shared += path.Gain(span, slowInterval/2) * (standing.TrunkLoss - w.manager.Shared)
-		return w.host.Rand.Float64() < movesPerSecond(standing)*span.Seconds()
-	})
-	if i < 0 {
-		return
+		if now >= w.retry.At && w.host.Rand.Float64() < w.movesPerSecond(standing, l.txRate, now)*span.Seconds() {
+			w.beginMove(l, standing, now)
+			return
+		}
+	}
+}
+
+// movesPerSecond is 0 for an urgent lane on a sound path. It is what crowds that, so it is the others that leave.
+func (w *trunkWatch) movesPerSecond(s trunk.Standing, rate float64, now mono.Time) float64 {
+	explore := min(exploreRate, rate/exploreBits)
+	switch {
+	case s.Lossy:
+		return math.Inf(1)
+	case s.Weight >= 1 || s.Class == qos.Urgent:
+		return 0
+	case w.host.lossyPaths.recent(now): // which are those that nobody uses
+		explore = 0
+	}
+	return max(moveRate*(-math.Log(s.Weight)-moveBelow), explore)
+}
+
+// mayMendLoss reports whether a move is still likely to end a lane's loss. If not, it may be the link's, which takes a search.
+func (w *trunkWatch) mayMendLoss() bool { return !w.fixed() && w.retry.Tries <= mendingMoves }
+
+// beginMove asks no proof of the path that replaces a lossy one. The answers may come back by that too, and the lane's trains are a better test.
+func (w *trunkWatch) beginMove(l *lane, s trunk.Standing, now mono.Time) {
+	w.retry.Forgive(slowInterval, now)
+	w.retry.Fail(w.host.Rand, path.ReportInterval, 2*slowInterval, now)
+	m, priority := &trunkMove{lane: l, why: reasonCrowded, run: path.ProofRun, until: now.Add(3 * w.timeout())}, path.Trial
+	switch {
+	case s.Lossy:
+		m.why, m.run, priority = string(path.Lossy), 0, path.Handshake
+		w.host.lossyPaths.found(now)
+	case w.host.lossyPaths.recent(now): // one that loses 30% passes a ProofRun once in 100 tries
+		m.run = path.LossFreeRun
 	}
 	w.pairs.prepareDraw(now)
 	pairs := w.pairs.usablePairs(w.pairs.baseCost(), now)
-	w.choices = w.paths.Spares(pairs, moveChoices, w.demand.transfers, &w.base().RTT, now, func(p *path.Path) bool { return !p.MayHaveFailed(now) })
-	if len(w.choices) == 0 || !w.host.Budget.Spend(path.Trial, len(w.choices), 0, now) {
+	m.choices = w.paths.Spares(pairs, moveChoices, w.demand.transfers, &w.base().RTT, now, func(p *path.Path) bool {
+		return !p.MayHaveFailed(now) && !slices.Contains(w.left, p.Route)
+	})
+	if len(m.choices) == 0 || !w.host.Budget.Spend(priority, len(m.choices), 0, now) {
 		return
 	}
-	w.moving, w.until = w.lanes[i], now.Add(3*w.timeout())
-	for _, p := range w.choices {
+	w.move = m
+	for _, p := range m.choices {
 		w.probe(p, wire.Probe{}, 0, now)
 	}
 }
 
-// movesPerSecond is 0 for an urgent lane. It is what crowds its path, so it is the others that leave.
-func movesPerSecond(w trunk.Standing) float64 {
-	if w.Weight >= 1 || w.Class == qos.Urgent {
-		return 0
+// followMove tests one of the choices that have answered, and then takes it.
+func (w *trunkWatch) followMove(now mono.Time) {
+	m := w.move
+	answered := slices.DeleteFunc(slices.Clone(m.choices), func(p *path.Path) bool { return p.Answered < w.looked || p.InUse })
+	if now >= m.until || !slices.Contains(w.lanes, m.lane) || !m.lane.working(now) {
+		w.move = nil
+		return
+	} else if len(answered) == 0 {
+		return
 	}
-	return max(moveRate*(-math.Log(w.Weight)-moveBelow), exploreRate)
+	to := m.best(answered)
+	switch m.choices = append(m.choices[:0], to); {
+	case to.Wide(now) && (m.run == 0 || to.Proved(now) && to.AnsweredRun(m.run)):
+		w.left = append(w.left[max(0, len(w.left)-leftPaths+1):], m.lane.path.Route)
+		if w.migrate(m.lane, to, m.why, m.lane.drain(), now); m.run > 0 {
+			w.retry = path.Backoff{}
+		}
+		w.host.stats.Searches++
+		w.move = nil
+	case m.run == 0:
+		w.prover.validate(to, path.Handshake, now)
+	case to.LongSent < w.looked:
+		w.prover.proveAt(to, m.run, w.mtu.size(), path.Trial, now)
+	}
 }
 
-// followMove proves the choice that is the first to answer, and then takes it. A lossy path that others have left is the emptiest, so
-// the proof is long after any tunnel has found one.
-func (w *trunkWatch) followMove(now mono.Time) {
-	l, wary := w.moving, w.host.lossyPaths.recent(now)
-	answered := slices.DeleteFunc(slices.Clone(w.choices), func(p *path.Path) bool { return p.Answered < w.looked || p.InUse })
-	switch {
-	case now >= w.until: // the queue may be a host's own, which probes only add to
-		w.moving, w.choices, w.looked = nil, nil, now.Add(slowInterval)
-	case !slices.Contains(w.lanes, l) || !l.working(now):
-		w.moving, w.choices = nil, nil
-	case len(answered) == 0:
-	case len(w.choices) == 1 && answered[0].Proved(now) && (!wary || answered[0].AnsweredLongRun()):
-		w.migrate(l, answered[0], reasonCrowded, l.drain(), now)
-		w.host.stats.Searches++
-		w.moving, w.choices = nil, nil
-	default:
-		w.choices = append(w.choices[:0], slices.MinFunc(answered, func(a, b *path.Path) int { return cmp.Compare(a.RTT.Latest, b.RTT.Latest) }))
-		run := path.ProofRun
-		if wary {
-			run = path.LossFreeRun
-		}
-		w.prover.proveAt(w.choices[0], run, w.mtu.size(), path.Trial, now)
+// best returns the quickest, unless that is likely to be a lossy one which the others have left.
+func (m *trunkMove) best(answered []*path.Path) *path.Path {
+	if m.run != path.ProofRun {
+		return answered[0]
 	}
+	return slices.MinFunc(answered, func(a, b *path.Path) int { return cmp.Compare(a.RTT.Latest, b.RTT.Latest) })
 }

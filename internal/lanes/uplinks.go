@@ -295,7 +295,7 @@ func (pc *pairChooser) moveTo(pr *candidates.Pair, lossy bool, now mono.Time) bo
 			pc.prover.proveAt(p, path.ProofRun, pc.sizeOn(p), path.Handshake, now) // as packets that are cut do better than lost ones
 		}
 	}
-	stable = slices.DeleteFunc(stable, func(p *path.Path) bool { return !p.AnsweredRun() || !pc.cheaper(p.Route) }) // which may lose probes of any size
+	stable = slices.DeleteFunc(stable, func(p *path.Path) bool { return !p.AnsweredRun(path.ProofRun) || !pc.cheaper(p.Route) }) // which may lose probes of any size
 	if len(stable) == 0 || len(wide) > 0 {
 		return false
 	}

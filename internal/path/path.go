@@ -190,11 +190,8 @@ func (p *Path) Proved(now mono.Time) bool {
 // Awaited reports whether its latest probe is unanswered.
 func (p *Path) Awaited() bool { return p.newest != p.probes }
 
-// AnsweredRun reports whether its present run of answers is as long as a ProofRun.
-func (p *Path) AnsweredRun() bool { return p.run >= ProofRun }
-
-// AnsweredLongRun is the same for a LossFreeRun.
-func (p *Path) AnsweredLongRun() bool { return p.run > LossFreeRun }
+// AnsweredRun reports whether its present run of answers is so long.
+func (p *Path) AnsweredRun(length int) bool { return p.run >= length }
 
 // Proving reports whether it is too soon for another ProofRun, as the last may yet be found to have lost a probe.
 func (p *Path) Proving(now mono.Time) bool { return now.Sub(p.proofSent) <= p.RTT.PTO() }

@@ -19,6 +19,8 @@ const (
 	// A weight settles about a factor of e away from 1 for each weightPull seconds by which its samples differ from the mean.
 	// Without that, a small error in a leg's least delay would win or lose it any share. Its logarithm stays within the others.
 	weightPull, leastWeight, mostWeight = 0.004, -7, 3
+	// Weights drift together, as in a bout, so their mean is taken over weightSamples.
+	weightSamples = 128
 	// idlePrice is the queue that any wait stands for, in a bout.
 	idlePrice = 0.02
 	// leastLag is added to each leg's, as the trunk's mean is late too.
@@ -50,7 +52,8 @@ type Claim[T any] struct {
 	// place is where it stands in that order, in bytes of a host's share.
 	place float64
 
-	logWeight float64
+	// usualWeight is the mean logWeight of its trunk, if it sends in turns.
+	logWeight, usualWeight float64
 	// late is by how much its last sample waited longer than the mean. One that follows it may be later by mostExcess.
 	late float64
 	// heard is when its last sample came, and tally what has been reported since. share is what it then went by.
@@ -63,12 +66,12 @@ type Claim[T any] struct {
 	sure float64
 }
 
-// Weight returns by what factor the queue on the leg's path has changed its share. One far below 1 would do better on another.
+// Weight returns by what factor the queue on the leg's path has changed its share.
 func (c *Claim[T]) Weight() float64 { return math.Exp(c.logWeight) }
 
 // Standing is how a leg fares among its trunk's.
 type Standing struct {
-	// Weight and Class are as in Claim.
+	// Weight is by what factor the queue on its path has changed its share, beside the others'. One far below 1 would do better on another.
 	Weight float64
 	Class  qos.Class
 	// TrunkLoss is the share that all of them lose. Lossy says that this one keeps losing much more.
@@ -78,7 +81,7 @@ type Standing struct {
 
 // Standing returns the leg's.
 func (c *Claim[T]) Standing() Standing {
-	return Standing{c.Weight(), c.Class, c.share.Loss, c.excess.lossy()}
+	return Standing{math.Exp(c.logWeight - c.usualWeight), c.Class, c.share.Loss, c.excess.lossy()}
 }
 
 // Ration is how a leg sends under a budget. The zero Ration is none.
@@ -94,7 +97,7 @@ type Ration struct {
 // Ration returns what limits c's leg.
 func (c *Claim[T]) Ration(now mono.Time) Ration {
 	if now.Sub(c.heard) > grantLife {
-		c.logWeight, c.share = 0, wire.Grant{}
+		c.logWeight, c.usualWeight, c.share = 0, 0, wire.Grant{}
 	}
 	if tr := c.Peer.crowded(now); tr != nil {
 		return Ration{max(float64(tr.share.Load())*c.Peer.out.factor(), leastShare) * c.Weight(), max(int(tr.train.Load()), shortestTrain), true}
@@ -127,7 +130,7 @@ func (t *Table[T]) Heard(c *Claim[T], f Feedback, now mono.Time) (shift time.Dur
 		p.delays.record(f.Sample, f.Unread, now)
 	}
 	if c.tally.add(news); !p.Rationed(now) {
-		c.tally, c.logWeight, c.excess, c.sure = tally{}, 0, 0, c.sure+(1-c.sure)*usualIdle
+		c.tally, c.logWeight, c.usualWeight, c.excess, c.sure = tally{}, 0, 0, 0, c.sure+(1-c.sure)*usualIdle
 		return 0
 	}
 	tr := p.crowded(now)
@@ -144,6 +147,8 @@ func (t *Table[T]) Heard(c *Claim[T], f Feedback, now mono.Time) (shift time.Dur
 			b.sample(c.queue(f.Sample)+p.delays.hidden(), f.RTT, min(f.RTT, f.Held+f.Unread))
 		}
 		c.moveTo(c.place + b.share*c.balance(b.grant(), f.Sample, now))
+		tr.usualWeight += (c.logWeight - tr.usualWeight) / weightSamples
+		c.usualWeight = tr.usualWeight
 	}
 	tr.stepOut(now)
 	return 0

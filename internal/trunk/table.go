@@ -43,6 +43,8 @@ type trunk[T any] struct {
 	out, in     direction
 	turns       turns[T]
 	interactive interactive
+	// usualWeight is the mean logarithm of the weights in turns.
+	usualWeight float64
 	// share and train are copies of out's, for legs to read without the lock.
 	share, train atomic.Int64
 }
