@@ -22,7 +22,7 @@ const (
 	moveRate, moveBelow = 5, 0.2
 	// Any whose weight is below 1 moves once in exploreBits, up to exploreRate times a second, as no weight shows a path that nobody uses.
 	exploreBits, exploreRate = 12e6, 0.3
-	// moveChoices paths are probed for one move.
+	// A move takes the quickest of moveChoices paths. Where some lose packets it has no choice, as those are the ones that others have left.
 	moveChoices = 4
 	// No lane returns to the last leftPaths.
 	leftPaths = 6
@@ -103,10 +103,13 @@ func (w *trunkWatch) balance(now mono.Time) {
 	}
 	w.looked = now
 	for _, l := range w.lanes {
-		if l.load.Bulk == 0 || !l.working(now) {
+		if l.load.Bulk == 0 && l.number != 0 || !l.working(now) { // a slow path keeps the streams on the base too slow to be given lanes
 			continue
 		}
 		standing := l.Window().Standing
+		if now.Sub(standing.Heard) > slowInterval {
+			continue
+		}
 		w.manager.Shared += path.Gain(span, slowInterval/2) * (standing.TrunkLoss - w.manager.Shared)
 		if now >= w.retry.At && w.host.Rand.Float64() < w.movesPerSecond(standing, l.txRate, now)*span.Seconds() {
 			w.beginMove(l, standing, now)
@@ -136,17 +139,17 @@ func (w *trunkWatch) mayMendLoss() bool { return !w.fixed() && w.retry.Tries <= 
 func (w *trunkWatch) beginMove(l *lane, s trunk.Standing, now mono.Time) {
 	w.retry.Forgive(slowInterval, now)
 	w.retry.Fail(w.host.Rand, path.ReportInterval, 2*slowInterval, now)
-	m, priority := &trunkMove{lane: l, why: reasonCrowded, run: path.ProofRun, until: now.Add(3 * w.timeout())}, path.Trial
+	m, priority, choices := &trunkMove{lane: l, why: reasonCrowded, run: path.ProofRun, until: now.Add(3 * w.timeout())}, path.Trial, moveChoices
 	switch {
 	case s.Lossy:
-		m.why, m.run, priority = string(path.Lossy), 0, path.Handshake
+		m.why, m.run, priority, choices = string(path.Lossy), 0, path.Handshake, 1
 		w.host.lossyPaths.found(now)
 	case w.host.lossyPaths.recent(now): // one that loses 30% passes a ProofRun once in 100 tries
-		m.run = path.LossFreeRun
+		m.run, choices = path.LossFreeRun, 1
 	}
 	w.pairs.prepareDraw(now)
 	pairs := w.pairs.usablePairs(w.pairs.baseCost(), now)
-	m.choices = w.paths.Spares(pairs, moveChoices, w.demand.transfers, &w.base().RTT, now, func(p *path.Path) bool {
+	m.choices = w.paths.Spares(pairs, choices, w.demand.transfers, &w.base().RTT, now, func(p *path.Path) bool {
 		return !p.MayHaveFailed(now) && !slices.Contains(w.left, p.Route)
 	})
 	if len(m.choices) == 0 || !w.host.Budget.Spend(priority, len(m.choices), 0, now) {
@@ -168,7 +171,7 @@ func (w *trunkWatch) followMove(now mono.Time) {
 	} else if len(answered) == 0 {
 		return
 	}
-	to := m.best(answered)
+	to := slices.MinFunc(answered, func(a, b *path.Path) int { return cmp.Compare(a.RTT.Latest, b.RTT.Latest) })
 	switch m.choices = append(m.choices[:0], to); {
 	case to.Wide(now) && (m.run == 0 || to.Proved(now) && to.AnsweredRun(m.run)):
 		w.left = append(w.left[max(0, len(w.left)-leftPaths+1):], m.lane.path.Route)
@@ -182,12 +185,4 @@ func (w *trunkWatch) followMove(now mono.Time) {
 	case to.LongSent < w.looked:
 		w.prover.proveAt(to, m.run, w.mtu.size(), path.Trial, now)
 	}
-}
-
-// best returns the quickest, unless that is likely to be a lossy one which the others have left.
-func (m *trunkMove) best(answered []*path.Path) *path.Path {
-	if m.run != path.ProofRun {
-		return answered[0]
-	}
-	return slices.MinFunc(answered, func(a, b *path.Path) int { return cmp.Compare(a.RTT.Latest, b.RTT.Latest) })
 }

@@ -21,6 +21,8 @@ const (
 	weightPull, leastWeight, mostWeight = 0.004, -7, 3
 	// Weights drift together, as in a bout, so their mean is taken over weightSamples.
 	weightSamples = 128
+	// A leg sends whole trains down to wholeWeight.
+	wholeWeight = 0.7
 	// idlePrice is the queue that any wait stands for, in a bout.
 	idlePrice = 0.02
 	// leastLag is added to each leg's, as the trunk's mean is late too.
@@ -77,11 +79,13 @@ type Standing struct {
 	// TrunkLoss is the share that all of them lose. Lossy says that this one keeps losing much more.
 	TrunkLoss float64
 	Lossy     bool
+	// Heard is when its last sample came.
+	Heard mono.Time
 }
 
 // Standing returns the leg's.
 func (c *Claim[T]) Standing() Standing {
-	return Standing{math.Exp(c.logWeight - c.usualWeight), c.Class, c.share.Loss, c.excess.lossy()}
+	return Standing{math.Exp(c.logWeight - c.usualWeight), c.Class, c.share.Loss, c.excess.lossy(), c.heard}
 }
 
 // Ration is how a leg sends under a budget. The zero Ration is none.
@@ -100,12 +104,18 @@ func (c *Claim[T]) Ration(now mono.Time) Ration {
 		c.logWeight, c.usualWeight, c.share = 0, 0, wire.Grant{}
 	}
 	if tr := c.Peer.crowded(now); tr != nil {
-		return Ration{max(float64(tr.share.Load())*c.Peer.out.factor(), leastShare) * c.Weight(), max(int(tr.train.Load()), shortestTrain), true}
+		return Ration{max(float64(tr.share.Load())*c.Peer.out.factor(), leastShare) * c.Weight(), c.fitTrain(int(tr.train.Load())), true}
 	}
 	if g := c.Peer.grant; now < c.Peer.grantEnds.Get() {
-		return Ration{Rate: g.Rate * c.Weight(), Train: g.Train}
+		return Ration{Rate: g.Rate * c.Weight(), Train: c.fitTrain(g.Train)}
 	}
 	return Ration{}
+}
+
+// fitTrain shortens the trunk's train for a leg of low weight. A slow path's queue may not hold a whole one, however seldom that comes.
+func (c *Claim[T]) fitTrain(usual int) int {
+	part := min(1, math.Exp(c.logWeight-c.usualWeight)/wholeWeight)
+	return max(int(math.Round(part*float64(usual)/datagram))*datagram, shortestTrain)
 }
 
 // Feedback is what an acknowledgement has shown of a leg's trains.
