@@ -65,6 +65,7 @@ func command() *cobra.Command {
 	f.BoolVar(&n.Stripe, "stripe", false, "lanes.stripe")
 	f.BoolVar(&n.NoWindows, "no-windows", false, "turn lanes.windows off")
 	f.BoolVar(&n.Nebulas, "nebulas", false, "every other render host plays Nebula")
+	f.BoolVar(&n.Relayed, "relayed", false, "all goes through a relay in site 0")
 	f.IntVar(&n.Rivals, "rivals", 0, "plain transfers on the busiest trunk")
 	f.BoolVar(&o.bbr, "bbr", false, "they use BBR, and not CUBIC")
 	f.DurationVar(&n.RivalsFrom, "rivals-from", 0, "when in each phase they begin (default a second before)")

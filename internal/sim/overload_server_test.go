@@ -84,6 +84,25 @@ func TestBusyServersClientsLeaveFaultyPaths(t *testing.T) {
 	}
 }
 
+// Hashing puts 25 transfers on the two, which have room for three. Their queues hold less than a train.
+func TestBusyServersClientsLeaveSlowPaths(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		_, transfers := s.busyServer(100)
+		for i := range 2 {
+			s.Net.Links[i].Rate, s.Net.Links[i].Queue = serverPathRate/10, 20*ms
+		}
+		s.run(promise)
+		stayed := 0
+		for _, transfer := range transfers {
+			if out, _ := transfer.Links(); out < 2 {
+				stayed++
+			}
+		}
+		s.Logf("%d stayed", stayed)
+		s.want(stayed <= 10, "%d transfers are on the slow paths", stayed)
+	})
+}
+
 // On this seed one client's search meets so much loss that it takes 30% for usual.
 func TestEveryClientOfABusyServerLeavesALossyPathInTime(t *testing.T) {
 	t.Parallel()

@@ -37,6 +37,8 @@ type Night struct {
 	Stripe, NoWindows bool
 	// Nebulas makes every other render host play Nebula.
 	Nebulas bool
+	// Relayed puts every host behind a NAT that leaves it only the lighthouse of site 0 as its relay.
+	Relayed bool
 	// Rivals are endless transfers with no tunnel on each phase's busiest trunk. They begin a second before it,
 	// or RivalsFrom into it, and end RivalsUntil into it if that is set.
 	Rivals                  int
@@ -153,7 +155,12 @@ func (f *farm) host(p plan.Host) *sim.Host {
 func (f *farm) startHosts() {
 	pairs := f.chosen(slices.Concat(f.Jobs(plan.Start), f.Jobs(plan.Caches)))
 	for _, j := range pairs {
-		f.host(j.Client).Knows(f.host(j.Filer))
+		if !f.Relayed {
+			f.host(j.Client).Knows(f.host(j.Filer))
+		}
+	}
+	if f.Relayed {
+		f.relay(pairs)
 	}
 	f.addGuests()
 	f.capSites()
@@ -172,6 +179,19 @@ func (f *farm) startHosts() {
 		f.soon(time.Second, func() { f.AddFlow(f.host(j.Client), f.host(j.Filer), time.Hour, 0).Route = f.route() })
 	}
 	f.World.Run(2 * time.Second)
+}
+
+func (f *farm) relay(pairs []plan.Job) {
+	hub := f.host(f.Host(0, plan.Lighthouse, 0))
+	for _, j := range pairs {
+		for _, h := range []*sim.Host{f.host(j.Client), f.host(j.Filer)} {
+			if h.Config.Relay.Relays == nil {
+				h.UseLighthouse(hub)
+				h.UseRelay(hub)
+				h.SetNAT(sim.SymmetricNAT)
+			}
+		}
+	}
 }
 
 func (f *farm) route() sim.Route { return sim.Route{Direct: f.Bare} }

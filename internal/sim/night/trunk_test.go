@@ -90,3 +90,13 @@ func TestNebulasUploadsDoNotEndLongAfterTheRest(t *testing.T) {
 		t.Errorf("the last took %v, for a limit of %v", o.Last, o.Limit)
 	}
 }
+
+// Every leg then loses a tenth, on sound paths.
+func TestAFullTrunkSetsOffNoSearches(t *testing.T) {
+	t.Parallel()
+	n := crowd(1, plan.Scenes)
+	n.Queue, n.Length = 3*time.Millisecond, 5*time.Second
+	if o := run(t, n)[0]; o.Messages > 6000 {
+		t.Errorf("%+v", o)
+	}
+}
