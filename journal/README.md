@@ -61,6 +61,7 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 | [Classes](classes.md) | Weights in the schedulers that there are. A host is offered only so much more than it uses, an urgent transfer takes every lane, and outside a crowd the lower class gives way |
 | [A site's cap](site-caps.md) | Each host lends its equal share to the lighthouses, which lease out only what they are lent |
 | [Trunks](trunks.md) | One budget for all the peers behind a bottleneck, with turns out and grants in |
+| [A trunk's paths](paths-of-a-trunk.md) | How a crowd leaves slow and lossy paths, and what its probes cost |
 | [Bouts](bouts.md) | How a trunk's budget keeps its share beside TCP, and stops when that has gone |
 | [Trains](trains.md) | Streams stay on in a crowd, in bursts of 22 kB with pauses between |
 | [Each mechanism alone](mechanisms-alone.md) | What the doubtful ones gain |

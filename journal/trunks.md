@@ -139,7 +139,7 @@ That needs no learning, and 2% of random loss did not lower the rate.
 - **That the round trip ends when an Ack is read.** A sender that waits 100 ms for a core then showed a queue of 50 ms, and frames used 58% of the trunk. It ends at the kernel's stamp.
 - **That a new stream's first 24 KiB may pass the turns.** A crowd's are 28 MB, and the budget then paid that debt for a second.
 - **That weights find every path.** One that no lane begins on shows in no weight, and a crowd of 20 left one of four empty for 4 s. So a lane whose weight is below 1 moves at least once in 3 s.
-- **That the emptiest path is the best.** A path that loses 30% is the emptiest once everyone has left it, and passes one proof in a hundred. No lane moves for speed for 10 s after any tunnel has found a faulty path. A false fault would stop the moves too, which may be why a few nights had almost none.
+- **That the emptiest path is the best.** A path that loses 30% is the emptiest once everyone has left it, and passes one proof in a hundred. No lane moves for speed for 10 s after any tunnel has found a faulty path. False faults stopped the moves too, so [that has been replaced](paths-of-a-trunk.md).
 - **That any lane may explore.** One that was alone on its path landed on a taken one, and 30 transfers used 25 to 27 of 32 paths. With only the light ones, they use 28 or 29. Eight choices in place of four gave 29 or 30, for twice the probes. This was one of the last corrections.
 - **That a host's share should be split by connection.** Its legs paid by a ratio of two noisy counts, and 32 connections got 0.49 to 0.72 of what one did. Split by waiting leg, which was the other correction, they get 0.73 to 0.82.
 - An apparent bias of 2 ms was the simulation's: `Host.ControlTime` puts the host's clock ahead while probes leave.

@@ -14,7 +14,7 @@ import (
 )
 
 // Under a trunk's budget the crowd's own trains show which paths are full, so no tunnel surveys them. A lane whose path
-// has too many others draws a few at random, and takes the quickest.
+// has too many others, or loses much more than they do, draws another at random. See journal/paths-of-a-trunk.md.
 
 const (
 	reasonCrowded = "crowded path"
