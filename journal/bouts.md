@@ -106,6 +106,18 @@ c4aad198 also gave uploads a first window of 64 KiB, which by itself raised fram
 - **That a bout's peak is the rate to keep.** With three filers each kept a peak from before the others had answered, and their shares differed by 3.2.
 - **That a bout's loss harms only the bout.** A lane that left a full queue for its loss counted as a faulty path, which stops all moves for 10 s. Paths then fell empty.
 
+## Truces that two filers missed
+
+A bout that still gained went on past its truce, and a filer gains whenever the other lands. So two took turns for a whole phase. Now a bout that has lasted 12 lags ends on an even second.
+Scenes of 58 hosts on 8 x 25 Mbit/s, on seeds that were tuned on: eight for two filers, and four beside 8 CUBIC rivals.
+
+| It ends there after | Two filers, % dropped | One beside rivals, times the limit | With queues of 200 ms |
+|---|---|---|---|
+| Never | 7.5 | 1.50–1.59 | 1.90–2.07 |
+| 0.5 s | 4.8 | 1.46–1.65 | 2.08–4.68 |
+| **12 lags** | 6.1 | 1.46–1.61 | 1.89–2.12 |
+| 20 lags | 6.8 | 1.46–1.61 | 1.90–2.19 |
+
 ## What is left
 
 - **BBR on short queues, and CUBIC on deep ones,** miss 80%. BBR holds its rate at 20% loss, and a crowd with no tunnel seems to break it only by its first flights. In a deep queue a bout grows too slowly for its lag.

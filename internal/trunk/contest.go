@@ -145,9 +145,9 @@ func (b *budget) compete(target float64, now mono.Time) float64 {
 	}
 	fruitless := b.free == firstFreeGain && gain < 0.95 && b.period == firstPeriod // so no other budget has had to answer it
 	switch {
-	case b.tried < triedLags && now >= b.truce:
+	case b.tried < triedLags && now >= b.truce && !b.owesTruce(now):
 		b.truce = b.clock.next(firstPeriod, now)
-	case b.tried >= triedLags && (now >= b.truce || fruitless):
+	case now >= b.truce || b.tried >= triedLags && fruitless:
 		b.truce = now
 		b.endBout(gain > victory || b.period > firstPeriod, now)
 	}

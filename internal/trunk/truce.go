@@ -14,6 +14,8 @@ import (
 const (
 	// Each win doubles the time between truces. Others' traffic is taken to have gone after so long a peace.
 	firstPeriod, longestPeriod, peace = time.Second, 4 * time.Second, 5 * time.Second
+	// A bout that still gains goes on past its truce, but not past every second one once it has lasted longLags.
+	longLags = 12
 	// A landing takes landingTime seconds, or longer if it would hold back more than mostDrain of the rate.
 	landingTime, mostDrain = 0.13, 0.5
 	// If fewer than seldomIdle of trains meet no queue, one follows every drainGap seconds, and drains leastDrain seconds at least.
@@ -31,6 +33,12 @@ func (t *Table[T]) SetWall(wall time.Time, now mono.Time) {
 // next returns the first time after another at which the time of day is a multiple of period.
 func (w *wallClock) next(period time.Duration, after mono.Time) mono.Time {
 	return after.Add(period - time.Duration(uint64(int64(after)+w.ahead.Load())%uint64(period)))
+}
+
+// owesTruce reports whether a bout must end at the truce that has come. Budgets that gain from each other's landings would never land together.
+func (b *budget) owesTruce(now mono.Time) bool {
+	even := b.clock.next(2*firstPeriod, b.truce.Add(-firstPeriod/2)).Sub(b.truce) < firstPeriod/2
+	return even && b.lags(b.entered, now) > longLags
 }
 
 // beginLanding starts to drain a queue of so many seconds.
