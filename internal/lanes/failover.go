@@ -63,7 +63,7 @@ func (f *failover) check(l *lane, now mono.Time) {
 	}
 	mishap := now < f.demand.crowdedUntil && l.lostATrainOrTwo()
 	if rationed { // its trunk knows what a sound path loses
-		mishap = f.trunkWatch.mayMendLoss() || l.dropped && !l.Window().Lossy
+		mishap = f.trunkWatch.mayOutrunLoss() || l.dropped && !l.Window().Lossy
 	}
 	crowded := l.load.Bulk > 1 && slices.ContainsFunc(f.lanes, explains) // so there are more transfers than lanes
 	if crowded || f.repairsCommonLoss(l) {

@@ -27,7 +27,7 @@ const (
 	// No lane returns to the last leftPaths.
 	leftPaths = 6
 	// So many moves are made for loss, before it calls for a search.
-	mendingMoves = 3
+	lossMoves = 3
 )
 
 // trunkWatch is a tunnel's part in its trunk.
@@ -132,8 +132,8 @@ func (w *trunkWatch) movesPerSecond(s trunk.Standing, rate float64, now mono.Tim
 	return max(moveRate*(-math.Log(s.Weight)-moveBelow), explore)
 }
 
-// mayMendLoss reports whether a move is still likely to end a lane's loss. If not, it may be the link's, which takes a search.
-func (w *trunkWatch) mayMendLoss() bool { return !w.fixed() && w.retry.Tries <= mendingMoves }
+// mayOutrunLoss reports whether a move is still likely to end a lane's loss. If not, it may be the link's, which takes a search.
+func (w *trunkWatch) mayOutrunLoss() bool { return !w.fixed() && w.retry.Tries <= lossMoves }
 
 // beginMove asks no proof of the path that replaces a lossy one. The answers may come back by that too, and the lane's trains are a better test.
 func (w *trunkWatch) beginMove(l *lane, s trunk.Standing, now mono.Time) {
