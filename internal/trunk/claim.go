@@ -113,7 +113,11 @@ func (c *Claim[T]) Ration(now mono.Time) Ration {
 }
 
 // fitTrain shortens the trunk's train for a leg of low weight. A slow path's queue may not hold a whole one, however seldom that comes.
+// An urgent leg's weight is low on any path, as it is offered more than that carries.
 func (c *Claim[T]) fitTrain(usual int) int {
+	if c.Class == qos.Urgent {
+		return max(usual, shortestTrain)
+	}
 	part := min(1, math.Exp(c.logWeight-c.usualWeight)/wholeWeight)
 	return max(int(math.Round(part*float64(usual)/datagram))*datagram, shortestTrain)
 }
