@@ -55,7 +55,29 @@ Weights are now held against their mean. That alone would have had 90 lanes a se
 - **That slow paths' loss was why the budget fell** when hosts wait 30 ms for a core. Leaving out the legs that lose most changed nothing (2.04–3.07 against 2.10–2.43). With no slow path those scenes take 1.70 to 1.99.
 - **That a quicker verdict would help:** two bad trains in place of four gave 2.10–2.43 against 2.10–2.50.
 
-RESULTS
+## Real daemons
+
+`lanelab night --sites 2 --hosts 120 --mbit 25 --length 6s`, on four cores of a busy VM, with Go's cipher. 5dee59b1 and this design took turns on fresh seeds. No run had a failure. **Nothing here was run at 900 hosts.**
+
+| | Scenes, before | After | Frames, before | After |
+|---|---|---|---|---|
+| Two slow paths, 2 ms | 3.55, 3.76, 4.33 | 2.60, 2.03, 1.92 | 1.99, 2.63, 1.93 | 1.70, 1.72, 2.00 |
+| Its longest stall, s | 13.0, 18.1, 18.9 | 4.9, 4.9, 8.9 | 1.4, 2.4, 1.4 | 2.2, 1.4, 2.1 |
+| Its jobs that stalled for 3 s, of 116 | 8, 20, 13 | 8, 5, 3 | 0 | 0 |
+| No fault, 20 ms | 1.41, 1.30, 1.31 | 1.40, 1.40, 1.20 | 1.46, 1.39, 1.40 | 1.26, 1.60, 1.25 |
+| No fault, 2 ms | 1.41, 1.33 | 1.38, 1.30 | 1.26, 1.27 | 1.25, 1.29 |
+| Half on Nebula and a path dead, 20 ms | 1.41, 1.39 | 1.61, 1.32 | 1.61, 1.33 | 1.35, 1.40 |
+
+With no fault, one job stalled in this design's five nights, for 4.3 s, and none in 5dee59b1's. It was not traced.
+
+In the simulation the calls' slowest 1% got worse beside slow paths, from 64–101 ms to about 150, perhaps because a base now moves, and may land on one.
+
+## Nebulas, and BBR
+
+With half of the hosts on Nebula and a path dead, the simulated night at half size already took 1.17 to 1.26 and 1.15 to 1.22. The trunk is full throughout, and drops 6 to 9%. So what is above that on real daemons is not the choice of paths. Nebula's transfers were left outside the budget.
+
+Beside 8 BBR transfers on 8 x 25 Mbit/s, a bout that lost 25% of what it sent raised its rate only from 60 to 68 Mbit/s. BBR kept 86 to 127, where it keeps 59 to 71 beside plain TCP. No bid that the budget may make wins that back.
+The last job took 2.2 to 5.7 times the limit, against 3.1 to 6.6 with no tunnel (four seeds).
 
 ## Other crowds
 
@@ -92,3 +114,4 @@ A crowd behind a gateway was not run.
 - **A connection that has waited behind a slow path may then wait for TCP's timer.** On real daemons such stalls of 4 to 12 s begin just as its lane moves, with three or four segments resent. We suspect that its queue dropped a last segment while its round trips were seconds long.
 - **Nothing tells a slow path before a train is on it.** A burst of four long probes would, for the price of a long proof. It was not built.
 - **Which port pairs of different peers share a path** is still unknown, so each tunnel finds a dead path itself: about 5,000 probes for 170 lanes.
+- **A bout can take an urgent upload's share.** `TestAnUrgentTransferInACrowdGetsWhatItWouldAlone` wants 75% of a path, and gets 63 to 309 on 30 seeds, one of them under 75. In one trace a bout began, and the urgent host's share halved. Shortening an urgent leg's trains had put a second seed under it, so those stay whole.
