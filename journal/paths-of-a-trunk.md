@@ -68,6 +68,8 @@ Weights are now held against their mean. That alone would have had 90 lanes a se
 | No fault, 2 ms | 1.41, 1.33 | 1.38, 1.30 | 1.26, 1.27 | 1.25, 1.29 |
 | Half on Nebula and a path dead, 20 ms | 1.41, 1.39 | 1.61, 1.32 | 1.61, 1.33 | 1.35, 1.40 |
 
+Merged with the changes to uploads' openings, the first two seeds with slow paths took 4.28 and 2.26 in scenes, and 2.43 and 1.95 in frames. In the first, one job ended at 23.6 s, and the next at 13.4. So [the stragglers](#what-is-left) can still cost as much as before.
+
 With no fault, one job stalled in this design's five nights, for 4.3 s, and none in 5dee59b1's. It was not traced.
 
 In the simulation the calls' slowest 1% got worse beside slow paths, from 64–101 ms to about 150, perhaps because a base now moves, and may land on one.
