@@ -15,7 +15,8 @@ import (
 const (
 	// minIPv6MTU is the MTU below which the kernel takes IPv6 off a device.
 	minIPv6MTU      = 1280
-	addrGenModeNone = 1 // IN6_ADDR_GEN_MODE_NONE
+	addrGenModeNone = 1         // IN6_ADDR_GEN_MODE_NONE
+	stopgapMetric   = 1<<31 - 1 // behind any other route to the network
 )
 
 // bringUp fails only where Nebula would: the device must be up, with its addresses and routes.
@@ -43,6 +44,10 @@ func (d *Device) bringUp(opts Options) error {
 	d.qdiscChecked = err == nil
 	tune("remove an address that the certificate lacks", d.removeOtherAddresses())
 	for _, network := range d.networks {
+		// The network's route needs the address. Until it is there, a socket that is bound to that address would send by
+		// the default route, in clear, and one that is looking its route up as ours is added may keep the old one for good.
+		// So this stands in until setRoutes removes it. It fails only if it is there already, or if the address will too.
+		_ = d.netlink.RouteAdd(d.toNetlink(route{prefix: network.Masked(), metric: stopgapMetric}))
 		if err := d.netlink.AddrReplace(d.link, toAddress(network)); errors.Is(err, unix.EACCES) {
 			return fmt.Errorf("add address %s: IPv6 is disabled (see sysctl net.ipv6.conf.default.disable_ipv6)", network)
 		} else if err != nil {
