@@ -102,7 +102,15 @@ And in `simnight --cap 0.5 --length 4s --phases frames`, one or two seeds each, 
 | Twice, in turn with that | 3 | 0–2 | 1.16–1.24; 1.21–1.23 | 2.0–2.1; 2.4–2.5 | 4.7–5.0; 6.5–7.2 |
 
 So a cap that is not reached no longer costs time, nor CPU in frames. **In scenes it and the fleet cost the render hosts 27 to 35%.** A filer's headroom had taken the whole pool, so the leases of its site's other hosts were too small for a burst of acknowledgements. What is spread ahead of need now goes by what is used, and not by what is asked for.
-On 64 hosts and four busy cores, against a fleet with no cap, two seeds then cost them 13% more and 3% less.
+
+These are three more seeds in turn, after that change, against a fleet with no cap (`--report`). The VM's neighbours took far more time, and unevenly.
+
+| Cap | Stolen, % | Times the limit | CPU-s a Gbit: filer | Render | Calls' p99, ms |
+|---|---|---|---|---|---|
+| None | 2–53 | 1.17–1.46; 1.17–1.29 | 2.1–2.4; 2.5–3.3 | 4.6–6.4; 7.4–7.8 | 35–199; 78–260 |
+| Twice | 0–48 | 1.18–1.21; 1.23–1.27 | 2.1–2.3; 2.3–2.4 | 5.0–5.5; 6.8–7.9 | 96–166; 202–660 |
+
+**The aim of 5% is met at the filer and in frames, and probably not at the render hosts in scenes.** There the quietest runs differ by 6%, and the medians by 13%. The fleet itself seems to be most of the 27 to 35%. Such a host sends only acknowledgements, so five requests and five answers a second weigh. Calls are slower under the cap, probably while leases grow at a phase's start.
 
 Under a cap of half, with a lighthouse killed 2 s into the scenes and back after 1 s, once each:
 
