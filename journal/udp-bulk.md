@@ -71,6 +71,17 @@ Beside those 24 it now loses 25%, exactly as with the rule off. With no tunnel i
 
 Laneway's probes did add 8 to 14% to the flow's bytes, as it searched for a path that loses less. Real links were not tried.
 
+**Nor is it safe where flows only share a path.** `udp-2mpps` has 16 flows, of which a path carries six. While lanes are still parting some overflow, and those flows got windows, which they kept. So the rule now also needs each calm lane to carry less than one of the lane's flows does.
+This is the % lost after the first second, in turn, on a VM of 32 vCPUs that ran nothing else, where 3 to 21% of the lab's packets were overdue:
+
+| | Six seeds |
+|---|---|
+| The rule as it was | 0, 0.8, 0.8, 5.0, 0.9, 6.1 |
+| **Only if no calm lane carries as much** | 0.9, 0, 0.1, 0, 0, 1.4 |
+| No such rule | 0, 0, 0.6, 0.3, 0, 0 |
+
+e3a2b90a lost none in three other runs. The new rule still gave some flow a window in two of the six. On 24 seeds `rough/overrun` is unchanged. `udp`, whose flows each take 80% of a path, loses 0.3% in the median against 0.5, but 2.8% at worst against 1.1.
+
 Flows of datagrams under 1,200 bytes still get no window. The stream lasts as long as the flow is heavy, even if it slows to fit its path.
 
 ## What QUIC still loses

@@ -95,12 +95,15 @@ func (f *failover) check(l *lane, now mono.Time) {
 }
 
 // queuesAlone reports whether l's path has a queue that may be of its own making. Where others fill every path, a window
-// would only have a real-time flow yield to them, and lose far more.
+// would only have a real-time flow yield to them, and lose far more. Where a calm lane carries as much as one of l's flows, they need only move.
 func (f *failover) queuesAlone(l *lane, now mono.Time) bool {
 	calm := func(other *lane) bool {
 		return other.working(now) && !other.path.RTT.Queued() && other.load.Bulk > 0 && other.loss() < path.FairLoss
 	}
-	return l.path.RTT.Queued() && now >= f.demand.crowdedUntil && slices.ContainsFunc(f.lanes, calm)
+	carriesAsMuch := func(other *lane) bool {
+		return calm(other) && other.recentSent*float64(max(1, l.load.Bulk)) >= l.recentSent*0.95
+	}
+	return l.path.RTT.Queued() && now >= f.demand.crowdedUntil && slices.ContainsFunc(f.lanes, calm) && !slices.ContainsFunc(f.lanes, carriesAsMuch)
 }
 
 // manage has the path.Manager keep every lane on a path that works, and returns when it is next due.
