@@ -98,7 +98,7 @@ Now a transfer inside UDP counts as a new connection too. Real daemons on four b
 | | QUIC |
 |---|---|
 | Before, in turn with the next row | 207, 216, 177, 258, 157, 249 |
-| As a new connection, and always repaired from its first datagram | 265, 329, 349, 336, 302 |
+| As a new connection, and [repaired from its first datagram](first-flight.md) | 265, 329, 349, 336, 302 |
 | As a new connection only | 352, 284, 298 |
 
 TCP in VXLAN had 310, 309 and 305 before the change.

@@ -36,6 +36,7 @@ func (k *driver) directStreams(now mono.Time) {
 		}
 		k.tunnel.SetStreams(k.host.Streams && peer.Streams)
 		k.tunnel.Placer().SetKeepsStreams(k.host.Stripe || k.host.EarlyAck)
+		k.tunnel.Placer().SetAtHub(k.host.isHub())
 		k.tunnel.Placer().SetToHub(peer.Tail.Number(wire.TagHub) != 0)
 		k.tunnel.SetCrowded(now < k.demand.crowdedUntil)
 		if now < k.demand.crowdedUntil || k.delay.overloaded() {

@@ -71,6 +71,7 @@ type Load struct {
 
 // Placer places one tunnel's flows. Its zero value has only the base.
 type Placer struct {
+	atHub        atomic.Bool           // as in SetAtHub
 	toHub        atomic.Bool           // as in SetToHub
 	version      atomic.Uint32         // rises when lanes come or go
 	light        atomic.Pointer[[]int] // if light flows are shared out: for each lane, the lane that takes its share
@@ -150,7 +151,10 @@ func (p *Placer) ExpectCrowd(now mono.Time) { p.crowdExpected.Set(now.Add(crowdM
 // SetToHub says whether the peer has so many others that a crowd is always to be expected there.
 func (p *Placer) SetToHub(hub bool) { p.toHub.Store(hub) }
 
-// ToHub returns that.
+// SetAtHub says the same of this host, whose paths would then drop more if every first flight were repaired. See journal/first-flight.md.
+func (p *Placer) SetAtHub(hub bool) { p.atHub.Store(hub) }
+
+// ToHub returns what SetToHub was given.
 func (p *Placer) ToHub() bool { return p.toHub.Load() }
 
 func (p *Placer) heavyRate(f *Flow) float64 {
@@ -223,8 +227,8 @@ func (p *Placer) rush(now mono.Time) bool {
 // Rushed reports whether several flows have just begun together.
 func (p *Placer) Rushed(now mono.Time) bool { return now.Sub(mono.Time(p.rushAt.Load())) < absent }
 
-// Foresee is told that f is about to send a full segment. Where paths are long or full, a new connection of a rush turns heavy at once.
-// Together their first flights would overflow the base's queue unrepaired, and CUBIC takes many seconds to recover from a loss so early.
+// Foresee is told that f is about to send a full segment. Where paths are long or full, a new connection is repaired from there on, since CUBIC
+// takes many seconds to recover from a loss so early. One of a rush turns heavy at once, or their first flights would overflow the base's queue.
 // Connections that come in such numbers that they are shared out as light flows are no parallel transfers.
 func (p *Placer) Foresee(f *Flow, now mono.Time) {
 	// Where hosts are late, the handshake and the request may alone take over a second.
@@ -234,7 +238,7 @@ func (p *Placer) Foresee(f *Flow, now mono.Time) {
 	}
 	if f.opens && p.heldBack.Load() && p.Rushed(now) && !f.established(now) {
 		f.CountBulk()
-	} else if f.early == 0 && (f.precious || p.ToHub() || now < p.crowdExpected.Get()) {
+	} else if f.early == 0 && (f.precious || f.opens && p.heldBack.Load() && !p.atHub.Load() || p.ToHub() || now < p.crowdExpected.Get()) {
 		f.early, f.due = now.Add(heavyGrace), 0
 	}
 }

@@ -110,3 +110,23 @@ func TestQueueOfAFastPathDoesNotHoldUpASlowOne(t *testing.T) {
 		s.want(stall < promise && kept < 2e6/8, "the transfer stalled for %v, and %d bytes were kept", stall, kept)
 	})
 }
+
+// CUBIC would leave slow start at ten segments, and take many seconds to fill the path.
+func TestAFirstFlightIsRepairedOnALongPath(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		s.Net.SetAll(sim.Link{Rate: 100e6, Delay: 20 * ms, Queue: 50 * ms})
+		s.startAll()
+		s.finish(second, s.AddTransfer(a, b, sim.TransferOptions{Size: 1}))
+		s.run(2 * second)
+		transfer, full := s.AddTransfer(a, b, sim.TransferOptions{Size: 200 << 10}), 0
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if transfer.Sender.Sent == 0 || len(d.Data) < 1200 {
+				return true
+			}
+			full++
+			return full != 3
+		}
+		s.finish(2*second, transfer)
+		s.want(full > 3 && transfer.Sender.Resent == 0, "TCP sent %d segments again, of %d", transfer.Sender.Resent, full)
+	})
+}
