@@ -37,6 +37,7 @@ Of the 10,500 that are left, 4,000 are searches, most of them when a job ends an
 
 `TestBusyServerFillsItsPathsWithLittleControl` wants every path 95% full. Weights had drifted to a mean of 1.3 together, so only one lane in ten counted as below 1, and 13 moved in 4 s. A path that hashing had given 5 lanes of 100 stayed at 89%.
 Weights are now held against their mean. That alone would have had 90 lanes a second explore at full size, so a lane explores once in 1.5 MB. Senders under grants do not know the mean, and are as before.
+It had failed on 4 seeds of 80 with the excuses alone, though on none of 60 before them. At dcfdc19b it fails on 1 of 60, with a path at 94%, and the lossy case on none.
 
 `TestBusyServersClientsLeaveFaultyPaths/lossy` is in [its own entry](bugs/crowd-leaves-a-lossy-path-late.md). These designs were tried for it:
 
@@ -117,3 +118,4 @@ A crowd behind a gateway was not run.
 - **Nothing tells a slow path before a train is on it.** A burst of four long probes would, for the price of a long proof. It was not built.
 - **Which port pairs of different peers share a path** is still unknown, so each tunnel finds a dead path itself: about 5,000 probes for 170 lanes.
 - **A bout can take an urgent upload's share.** `TestAnUrgentTransferInACrowdGetsWhatItWouldAlone` wants 75% of a path, and gets 63 to 309 on 30 seeds, one of them under 75. In one trace a bout began, and the urgent host's share halved. Shortening an urgent leg's trains had put a second seed under it, so those stay whole.
+- **A slow client's upload once fell to 13 kB/s**, in `TestSlowClientNeitherStarvesNorSlowsItsCrowd` on a trial merge. It was not traced. At dcfdc19b the least of 140 runs is 118.
