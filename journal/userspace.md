@@ -4,7 +4,7 @@
 needed Tailscale beside it for that reason.
 
 **Targets.** With both ends in user space, through SOCKS5: 30% of our TUN's rate for 8 transfers, in 250 MB; and 80% of 8 × 200 Mbit/s with 0.1% loss.
-Tailscale 1.102.5 had been timed earlier on four vCPUs at 1.9 Gbit/s in 925 MB, and at 123 Mbit/s. It was not timed in turn with this.
+Tailscale 1.102.5 had been timed earlier on four vCPUs at 1.9 Gbit/s in 925 MB, and at 123 Mbit/s. It has since been [timed in turn](checks/rented-hosts.md#tailscale).
 
 ## The seam
 
@@ -17,7 +17,7 @@ Tailscale 1.102.5 had been timed earlier on four vCPUs at 1.9 Gbit/s in 925 MB, 
 | **Queues of gVisor's own packets, each with an eventfd** | Chosen. A worker copies a packet once, into the buffer that a stream keeps |
 
 The link says that it has the host's GSO, so gVisor hands over super-packets of 64 kB with no checksum, as the kernel does. They get a virtio header, and `plane` cannot tell the two devices apart. Windows, repair and lanes needed no change.
-In the other direction joined writes go in whole. gVisor checks all of a link's checksums or none, so the link checks those of packets that were not joined.
+In the other direction joined writes go in whole. gVisor checks the checksums of [those that were not joined](#a-wrong-datagram).
 
 `tellSender` delivers with an `Ingress` locked, and gVisor answers some packets inside that call. Its answers only join a queue, so that cannot deadlock.
 
@@ -67,9 +67,22 @@ Eight uploads, one run each with RACK and without: 1,379 and 1,471 Mbit/s on 20 
 The first chaos with such hosts delivered one corrupt datagram in 330,878, between two of them. The link could not check a fragment's checksum, and had told gVisor that all were checked.
 gVisor also draws each IP ID at random, and keeps a stray fragment for 30 s. So after a loss, by reading, a later datagram could be put together with another's part. Packets now go straight to the IP layer, with a mark of their own for whether they need checking, and our check is gone.
 
+## A thousand uploads
+
+1,000 endless uploads took the daemon to 1,745 MB, which a container may not have. Each held a send buffer of twice its congestion window, and 256 kB that it had read and was waiting to write.
+
+| One run each, on 8 × 200 Mbit/s | Peak MB | Mbit/s |
+|---|---|---|
+| Before | 1,745 | 1,452 |
+| Connections that are in a write share 64 MiB of send buffers | 820 | 1,464 |
+| And every read is of 64 kB. Not kept: eight unshaped uploads fell from 10,440 to 9,280 | 643 | 1,464 |
+| **And reads are of 32 kB while over 128 wait** (three runs) | 492 (486–543) | 1,458 |
+
+1,000 downloads fell from 388 MB to 269. The rest was not profiled.
+
 ## Result, and the cost to others
 
-[The figures](../docs/performance.md#with-no-tun-device-or-no-udp) meet all three targets: 63% of the TUN's rate, 151 MB, and 90% of the lossy paths (88% in the worst run).
+[The figures](../docs/performance.md#with-no-tun-device-or-no-udp) meet all three targets, down and up: 66 and 75% of the TUN's rate, 158 MB, and 92 and 90% of the lossy paths (78% in the worst run).
 
 | Static and stripped, before and after the commit that added it | Before | After |
 |---|---|---|
@@ -81,6 +94,6 @@ So a host that does not use it pays for 4 MB of shared, clean pages, and next to
 
 ## Not done
 
-- gVisor has no limit on all its connections' memory together, as `tcp_mem` is. The bounds are for each connection and each listener.
+- Receive buffers have no limit together, as `tcp_mem` is. Their bounds are for each connection and each listener.
 - No container engine, Kubernetes or sandboxed runtime was run. A sandbox that lacks netlink or `SO_REUSEPORT` programs may need more.
-- The recorded chaos has no such hosts.
+- [The chaos](checks/rented-hosts.md) cannot tap such a host, so it judges only what programs got.
