@@ -57,7 +57,7 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 | [Rate caps](caps-on-workers.md) | A packet passes a cap that has room, and the threads that fill one release it |
 | [The leaves of `plane`](leaves-of-plane.md) | State that needs no tunnel lives below the pipeline, which stays whole |
 | [Rooflines](cpu-rooflines.md) | What stands between the data path and the hardware's limit |
-| [Crowds](crowds.md), [control shards](control-shards.md), [control's system calls](control-without-system-calls.md), [a hub's turns](hub-turns.md) | Clients must not make a slow server slower |
+| [Crowds](crowds.md), [control shards](control-shards.md), [control's system calls](control-without-system-calls.md), [a hub's turns](hub-turns.md), [50,000 hosts](fifty-thousand-hosts.md) | Clients must not make a slow server slower |
 | [Classes](classes.md) | Weights in the schedulers that there are. A host is offered only so much more than it uses, an urgent transfer takes every lane, and outside a crowd the lower class gives way |
 | [A site's cap](site-caps.md) | Each host lends its equal share to the lighthouses, which lease out only what they are lent |
 | [Trunks](trunks.md) | One budget for all the peers behind a bottleneck, with turns out and grants in |

@@ -2,6 +2,10 @@
 
 **Problem.** One goroutine runs all control. With [the work for each event bounded](one-hub-for-ten-thousand.md), would more help?
 
+[Light tunnels are now sharded](#shards-that-run-while-the-mesh-waits). The first trial was of whole meshes.
+
+## A mesh for each shard
+
 **The trial** is `experiments/shards/mesh-for-each-shard.patch`, for 3a0db58. Each shard is a whole `Mesh`, with its own goroutine, sender, routes and budget, on one data path. `LANEWAY_SHARDS` sets their number.
 It took turns with 3a0db58 on a quiet 32-vCPU VM, three times each, as the server of `lanelab crowd --peers 10000`.
 
@@ -17,7 +21,7 @@ Shards also multiply the queue of handshakes and the probe budget, and on two co
 **Shards gain little on two cores, and halve the arrival on eight.** One shard on eight cores was worse than on two, which nobody had guessed. The hub stayed overloaded after the arrival, as in a storm of probes, and so broke the promise of 3 s.
 The likely cause is that [back-pressure](back-pressure.md) then counted only how late events were read, and not late timers. It now counts both, and [later runs of one shard](light-peer-profiles.md#a-path-dies) left at most 2 peers silent.
 
-**Not adopted yet.** The trial serves only callers that need nothing of each other. A product must also:
+**Not adopted.** The trial serves only callers that need nothing of each other. A product must also:
 
 - place a caller by its certificate's address, so that all its tunnels meet in one shard;
 - pass relay entries, discovery and dials between shards, where they are now synchronous calls;
@@ -25,4 +29,27 @@ The likely cause is that [back-pressure](back-pressure.md) then counted only how
 - fan out the status, reloads and upgrades;
 - have the simulation step the shards in a fixed order.
 
-Sharding only the lanes' drivers was weighed and not built. Their steps were about a quarter of the control goroutine's time in an arrival.
+## Shards that run while the mesh waits
+
+With 50,000 hosts at a lighthouse, `lanes` was 5.6 s of the control goroutine's 12.2 in the first 15 s of their arrival. Once all were in it was 7.1 of 10.5.
+
+| Option | For | Against |
+|---|---|---|
+| A mesh for each shard | Moves everything | The five points above |
+| A goroutine for each shard of `lanes` | The mesh never waits | The mesh and a driver both steer a tunnel, and share its peer's `Record` and discovery. Each of the mesh's calls needs a lock, and the simulation could show no race. Not built |
+| **Fork and join within `Tick`** | The mesh needs no lock, and the simulation calls the shards in order | The mesh's own work stays serial |
+
+- **Only light tunnels are dealt out,** and only from 1,024 tunnels. One that wants lanes, is relayed or counts NAT sessions is in the main shard, which runs alone. So schedulers, lane indexes and jobs need no lock, and a filer with 900 peers steps as it did.
+  A step that finds a heavy flow stops there, and is done again after the join.
+- **The plane's events are posted to the shard,** at the cost of one look-up. Reading a ping's event was as dear as the steps.
+- **The control goroutine takes shards too,** and there are two for each goroutine. So it never waits for one that has yet to get a core. Under 64 events and timers it wakes nobody.
+- The probe budget, the host's load and lag, the index table's writer and the random sources got a mutex each.
+
+The race detector found nothing in `TestShardedHubFailsOverAndOpensLanes` with a goroutine for each shard, nor in a real lighthouse with 1,400 peers through a dead path, a join and a crash.
+
+| First 12 s at 50,000, CPU-seconds | In shards | Of which on the control goroutine |
+|---|---|---|
+| An arrival | 4.8 | 1.7 |
+| After a crash | 15.3 | 4.7 |
+
+That goroutine was then 66 and 70% busy, where it had been 81% in an arrival. **But the hub's eight cores were then the limit,** so [the time fell by far less](fifty-thousand-hosts.md#figures).

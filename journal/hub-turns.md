@@ -65,7 +65,7 @@ The build had `experiments/shards/trace-turns.patch` and `tell-once.patch`.
 - **A dead path** costs at most 1.3 s in simulation, with 2,500 peers. The guess for the rest is timeouts that were measured during the arrival, as pings give no later samples.
 - **At a relay,** one run each on a quiet VM before the bookings' fix, and on the noisy one: 6.6 and 10.5 s to arrive, 5.7 and 11.1 s after a crash, and a silence of 3.0 s in both.
 - **On one core,** of a VM with a load of 60 to 150, 5,000 arrive as fast as at 534d8a29: 4.0 to 4.3 s. **6,000 were slower:** 5.1 to 8.5 s against 4.6 to 7.4, and after a crash 6.5 to 9.9 s against 5.4 to 6.8.
-  The hub now sends the echoes and reports that it used to drop, and a dial that passes 5.5 s waits for the next ping. Neither is proved to be the cause. Telling each peer of the restart only once (`tell-once.patch`) did not help.
+  The hub now sends the echoes and reports that it used to drop, and a dial that passes 5.5 s waits for the next ping. Neither is proved to be the cause. Telling each peer of the restart only once (`tell-once.patch`) did not help. [Later runs](fifty-thousand-hosts.md#one-core) found no difference.
 
 ## 50,000 at a lighthouse: missed
 
@@ -79,4 +79,4 @@ Each pings it once a second, and half ping another that they find there. The tar
 
 Once all were in, the second row was steady on 3.3 cores, with no ping lost, and `status` took 4.8 s. No other command was timed at this size.
 The control goroutine is 100% busy throughout an arrival, so it is the limit. Once all are in it is a third busy, mostly with their pings. Callers that wait send 10,000 to 70,000 messages a second. As tunnels come first, handshakes fell to under 1,000 a second.
-**Here shards would pay.** Settling a ping on the data path's threads would be the first step, and answering a waiting caller there the second.
+**Here shards would pay.** Settling a ping on the data path's threads would be the first step, and answering a waiting caller there the second. [Shards were built](fifty-thousand-hosts.md), and paid less than that.
