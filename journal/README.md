@@ -48,6 +48,7 @@ An entry describes the code of its day. The [manual](../README.md#manual) descri
 | [Bulk in UDP](udp-bulk.md) | Which UDP flows get windows and repair, and when real-time ones do |
 | [BBR and repair](bbr-and-repair.md) | Why BBR makes its own repairs on long and lossy paths |
 | [Changing rates](changing-rates.md) | Why lanes stay apart on paths that keep slowing and speeding up |
+| [The first flight](first-flight.md) | Why a new connection on a long path is repaired from its first segment |
 | [One judge of queues](one-judge-of-queues.md), [loss by trial](loss-by-trial.md) | How a path's own jitter and loss are told from congestion |
 | [A wave of uploads](waves.md) | A hub's peers open gently and with no lanes. Where a slow call's time goes |
 | [The first window](first-window.md) | A host route gives TCP a larger one toward a few far peers |

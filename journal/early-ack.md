@@ -96,6 +96,7 @@ These are 120 hosts on four busy vCPUs, whose cores were the limit, with two see
 
 At 900 hosts, on the quiet VM and in turn, frames then took **1.29, 1.29 and 1.25** times their limit, against 1.57, 1.26 and 1.25 with the switch off. One or two jobs stalled, against 17, 0 and 0.
 The 240 files took a mean of 145 and 147 ms with the proof, and 144 and 149 without.
+The proof adds a round trip or more to a first transfer. The striped case was run once with it, on four busy vCPUs, and first reached 80% after about 5 s. The quiet VM's figures above are from before it.
 
 ## In the chaos
 
