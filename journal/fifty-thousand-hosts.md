@@ -49,9 +49,21 @@ Each crash follows the arrival at once, and so does the dead path. The builds di
 
 With 10,000 the generator was at most 46% busy and 0.1 s late, and so no limit. With no shards, the halfway build took 2.14 and 3.73 s there, and 43 s for 50,000. **So shards alone gained nothing that these runs can show.**
 
+These took turns afterwards, with 10,000 peers. The VM lost time to its neighbours in the runs marked ‡, and in 0cae06f4's arrival the generator was 4 s late.
+
+| | Target | 0cae06f4 | 9b4f9be6 |
+|---|---|---|---|
+| All arrive, s | 3 | 2.26, 8.47‡, 2.10 | 1.97, 2.11, 1.90 |
+| Are back after a crash, s | 3 | 3.87, 4.08‡, 3.40 | 2.84, **3.19**, 2.88 |
+| A path dies: the longest silence, s | 1.5 | 1.86, 2.32‡, 2.01 | 1.96, 2.00, 1.85 |
+| On two cores: all arrive, s | | 6.5, 7.4, 6.6 | 7.0‡, 6.5, 6.6 |
+| Then pinged, from 11 to 22 s later, % of a core | 40 | 73, 81, 75 | 105‡, 69, 69 |
+| MB then | | 309, 314, 310 | 308‡, 291, 289 |
+
 ## What stands in the way
 
 - **The pings.** One costs the hub 65 to 90 µs, over half of it in system calls, so 50,000 a second take 3.3 to 4.7 of the 8 cores. 1,600 to 2,500 hosts a second come in at first, and 1,100 once two thirds are pinging.
+- **40% of a core for 10,000** leaves 12 µs a ping beside [the kernel's 28](hub-targets.md#pinged). Control is an eighth of a ping. The rest of the profile is flat, and led by look-ups that probably miss the cache.
 - **An arrival costs about 2 ms,** of which public-key work is 0.5. The hub sends each host about ten datagrams, at 20 µs each, and reads a dozen. With the pings that makes 135 CPU-seconds, and the hub never got more than 6.2 of its cores in an arrival. So 22 s is the least for this work.
   The next step would be a shorter greeting: the test, the first probe and two Hellos in one datagram each way. That changes the protocol, and was not built.
 - **The generator is a limit too.** Its busiest thread is 79 to 87% busy, and 0.6 to 3 s late. Its peers' searches are partly its own lateness, and no run shows what the hub would do with a prompt crowd.
