@@ -60,6 +60,15 @@ These took turns afterwards, with 10,000 peers. The VM lost time to its neighbou
 | Then pinged, from 11 to 22 s later, % of a core | 40 | 73, 81, 75 | 105‡, 69, 69 |
 | MB then | | 309, 314, 310 | 308‡, 291, 289 |
 
+**Commands** were timed only on the halfway build, once each. At 50,000 the hub had no shards and its crowd was searching, so these are bounds and no figures for a calm hub.
+
+| s | `status` | `status PEER` | `top -c 3` | A scrape | A reload | An upgrade |
+|---|---|---|---|---|---|---|
+| 7,000 on two busy cores | 0.6 | 0.68, before its change | 4.6 | 0.18 | 0.02 | 1.8, with a pause of 0.28 |
+| 50,000 | 10.0 | 0.9 | | 8.2 | 0.16, and control waited for up to 2.2 | The run's time ended first |
+
+The trial with 7,000 ended with a dead path, and two flows were silent for up to 3.5 s (seed 135373199). Its generator had two cores, and had been up to 5.6 s late. They were not traced.
+
 ## What stands in the way
 
 - **The pings.** One costs the hub 65 to 90 µs, over half of it in system calls, so 50,000 a second take 3.3 to 4.7 of the 8 cores. 1,600 to 2,500 hosts a second come in at first, and 1,100 once two thirds are pinging.
