@@ -2,6 +2,7 @@
 package postgres
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -34,7 +35,7 @@ type Server struct {
 	port, poolers int
 	programs, dir string
 	process       *exec.Cmd
-	ended         chan struct{}
+	ended         <-chan struct{}
 }
 
 // New makes a cluster in an empty directory that any user can reach, and starts it.
@@ -47,8 +48,15 @@ func New(dir string) (*Server, error) {
 	if err := os.Chown(dir, nobody, nobody); err != nil {
 		return nil, err
 	}
-	if out, err := s.command("initdb", "--auth=trust", "--username=laneway", "--no-sync", "--no-locale", "--encoding=UTF8", "--wal-segsize=1").CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("initdb: %w\n%s", err, out)
+	var out bytes.Buffer
+	initdb := s.command("initdb", "--auth=trust", "--username=laneway", "--no-sync", "--no-locale", "--encoding=UTF8", "--wal-segsize=1")
+	initdb.Stdout, initdb.Stderr = &out, &out
+	ended, err := launch(initdb)
+	if err != nil {
+		return nil, err
+	}
+	if <-ended; !initdb.ProcessState.Success() {
+		return nil, fmt.Errorf("initdb: %v\n%s", initdb.ProcessState, &out)
 	}
 	return s, s.Start()
 }
@@ -72,29 +80,30 @@ func ForTest(t testing.TB) *Server {
 func (s *Server) command(name string, args ...string) *exec.Cmd {
 	cmd := exec.Command(filepath.Join(s.programs, name), append([]string{"-D", filepath.Join(s.dir, "data")}, args...)...)
 	cmd.Dir = s.dir
-	cmd.SysProcAttr = asNobody()
 	return cmd
 }
 
-func asNobody() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}, Pdeathsig: syscall.SIGQUIT}
+// launch starts cmd as nobody, to end with this process. The kernel signals it when the thread that started it ends,
+// and Go ends any thread that has entered a namespace. So one is kept for it until ended closes.
+func launch(cmd *exec.Cmd) (ended <-chan struct{}, err error) {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}, Pdeathsig: syscall.SIGQUIT}
+	started, done := make(chan error), make(chan struct{})
+	go func() {
+		runtime.LockOSThread()
+		defer close(done)
+		started <- cmd.Start()
+		_ = cmd.Wait() // ProcessState has the outcome
+	}()
+	return done, <-started
 }
 
 // Start returns once the server takes connections.
-func (s *Server) Start() error {
+func (s *Server) Start() (err error) {
 	s.process = s.command("postgres", "-k", s.dir, "-c", "listen_addresses=", "-c", "max_connections=300", "-c", "shared_buffers=16MB")
 	for _, setting := range s.settings {
 		s.process.Args = append(s.process.Args, "-c", setting)
 	}
-	started := make(chan error)
-	s.ended = make(chan struct{})
-	go func() {
-		runtime.LockOSThread() // Pdeathsig follows the thread
-		defer close(s.ended)
-		started <- s.process.Start()
-		_ = s.process.Wait() // it ends by a signal
-	}()
-	if err := <-started; err != nil {
+	if s.ended, err = launch(s.process); err != nil {
 		return err
 	}
 	return await(s.url("postgres"))
@@ -170,11 +179,11 @@ func (s *Server) Pooled(t testing.TB, mode string) string {
 	port := s.port + s.poolers // which only names its Unix socket
 	const ini = "[databases]\n* = host=%s port=%d\n[pgbouncer]\nunix_socket_dir=%[1]s\nlisten_port=%[3]d\npool_mode=%s\nauth_type=trust\nauth_file=%s\n"
 	pooler := exec.Command("/usr/sbin/pgbouncer", s.writeFile(t, "pool.ini", fmt.Sprintf(ini, s.dir, s.port, port, mode, s.writeFile(t, "users", `"laneway" ""`))))
-	pooler.SysProcAttr = asNobody()
-	if err := pooler.Start(); err != nil {
+	ended, err := launch(pooler)
+	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _, _ = pooler.Process.Kill(), pooler.Wait() })
+	t.Cleanup(func() { _ = pooler.Process.Kill(); <-ended })
 	url = strings.Replace(url, fmt.Sprint(":", s.port), fmt.Sprint(":", port), 1)
 	if err := await(url); err != nil {
 		t.Fatal(err)
