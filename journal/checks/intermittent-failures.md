@@ -43,9 +43,19 @@ Such a path now keeps its place among those to be proved, and a turn is taken fo
 - **`TestUpgradeIsInterruptedAtEachStep`** once killed a daemon before the load had bound its sockets to that daemon's address. It now waits for the load to flow.
 - **`TestMounts`** failed a full run with `close the lab: exit status 1`. Killing `unshare` only signals Samba, whose children still wrote as their directory was removed. The server is now itself the first process of its PID namespace, which the kernel reaps last. A test with eight busy writers failed so before, and passes 100 runs of 100.
 - **`TestRandomChangesToTheRoutes`** failed 5 of 40 runs on busy cores. An IPv6 address is tentative until a kernel worker has run, even on loopback, so the kernel's choice of source changed between two of the test's questions. With `nodad` it failed none of 40. No check was changed.
+- **`initdb` was killed** in one full run, with `caught signal`. A child that is to end with this process is signalled when the *thread* that started it ends, and Go ends each thread that has entered a namespace. The server kept its thread, but `initdb` and PgBouncer did not. Now all three do. A test that ends threads meanwhile failed 20 runs of 20 before, and none after.
+
+## One UDP flow never resumed after its sender's restart
+
+`TestTrafficResumesAfterAHostFault` showed it once, on busy cores. A loop of restarts under 48 flows showed it 2 times in about 340. The new daemon knew 55 of the 56 flows, and had dropped nothing, so that flow never reached the device.
+
+The daemon added its address, and then its network's route. In between, sockets that were bound to that address sent by the default route, in clear. We suspect that one which looked its route up just as ours was added kept the old one, under the new generation. A stopgap route now precedes the address.
+
+**That cause is not proved.** The same loop then showed none in about 640 restarts, but a variant of it showed none in 600 with either build. A script that only changed routes under busy senders showed none in 86.
 
 ## What is left
 
+- A daemon twice did not answer `status` within 3 s, some seconds after its last tunnel had closed: in `TestNoOrphansWithLaneHandshakesInFlight`, and in 1 of 14 chaos runs. Both machines ran other labs, and in the first `TestDrillOnThreeMachines` also failed, as its daemons took over 10 s to start. So the kernel's lock on devices is suspected, but we found no way from `status` to it. It did not recur in 17,825 further calls.
 - **`TestTransfersOnFullPathsOutliveThreeDeadOnes`** left one stream unfinished in 1 run of 76, and in one full run. `ss` showed BBR pacing it at 31 kbit/s on an idle network, with its window open, and it kept that rate for 14 s.
   That matches BBR's model of a policer, which holds for 48 round trips. With no tunnel and no faults, 25 runs did not show it. Letting CUBIC finish such a stream was tried, and [taken out again](test-audit.md#from-2b1805d-to-f58a9f0).
 - The same test of three dead paths stalls for over 3 s when it is short of CPU: in none of 12 runs with 5 copies on 5 cores, 1 of 32 with 8, and 7 of 32 with 13. With
