@@ -41,6 +41,33 @@ The limit is each phase's bytes at what its trunks carry: 12.5 to 12.6 s, 6.0 to
 - **Slow calls** [wait for a core](../waves.md) at the render hosts' daemons, and are seldom lost.
 - **Striped caches** keep the smaller sites' five cores 84 to 87% busy.
 
+## The earlier rig agrees on the time
+
+It ran fb7038bc, which has the same daemon, on three other seeds. No connection failed, and no byte was wrong.
+
+| | Scenes | Frames | Caches | The night |
+|---|---|---|---|---|
+| Times the limit | 1.13, 1.24, 1.23 | 1.22, 1.29, 1.18 | 2.49, 2.50, 2.48 | 1.48, 1.57, 1.52 |
+| Dropped, % | 0.8–2.5 | 0.6–5.8 | 0.1–0.3 | |
+| Calls' slowest 1%, ms | 252–462 | 607–1,675 | 18–19 | |
+| CPU-seconds a Gbit: filer; render | 1.9; 3.4 | 1.9–2.0; 4.3–4.5 | 2.5–2.7 | |
+
+Its frames are about 7% longer, and its calls up to five times as slow. It runs the traffic [at the daemons' priority](../night.md#the-stalls-were-the-labs), which we take to be the cause.
+
+## Untidy nights
+
+fb7038bc on fresh seeds, with up to 2% stolen. **No other build took turns with it.** No run had a failure.
+
+| | Times the limit | Dropped, % | Stalled jobs; the longest, s |
+|---|---|---|---|
+| Half on Nebula and a path dead: scenes | 1.21, 1.19, 1.16 | 5.4 | 27–58; 11.0 |
+| Frames | **1.77, 1.60, 1.60** | 5.6–9.7 | 0–2; 4.4 |
+| Scenes beside 16 plain CUBIC transfers, which got 264–296 Mbit/s | 1.44, 1.35, 1.40 | 3.8–5.5 | 4–7; 4.4 |
+| Scenes with two slow paths, which alone account for 1.29 | 1.48, 1.34 | 2.5–2.8 | 1–3; 4.1 |
+| Scenes with the filer killed for 1 s | 1.37 | 2.7 | 447; 12.9 |
+
+Nebulas' uploads are outside the budget, and their frames are the worst of these.
+
 ## Beside 0cae06f4
 
 b986bd93 took turns with it on seeds 30291 to 30293, with up to 30% of some cores stolen from both. Between them lie [waves](../waves.md), [a trunk's paths](../paths-of-a-trunk.md) and [less CPU](../night-cpu.md), whose entries have each change's own gain.
